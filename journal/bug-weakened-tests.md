@@ -19,7 +19,7 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | `shouldSuspect` [exempts only the witnesses](seeded-coverage.md#the-simulators-exemption). A torn write beside a wiped disk stays excluded. |
 | The sum of memory shares | The bound rose. | [The former is an expected failure](bug-journal-21-uncharged-memory.md). |
 | `TestGroupCommitsAreSpacedOnlyUnderLoad` | Lost its upper bound. | It has another, which is weaker than the original: see below. |
-| `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | ±0.06 became 80% of the share. | Restored on four disk models, and an expected failure on the fifth: see `uneven-disk-shares`. |
+| `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | ±0.06 became 80% of the share. | Restored, after [a fix](bug-uneven-disk-shares.md). |
 | `test/virtual/seeded` | Drew no retention, key lookup, full disk, clock step, `EIO` or mixed versions. | [It draws all but mixed versions](seeded-coverage.md), and checks progress and restores. |
 
 ## Elections in `one-log-slow` (open)
@@ -33,11 +33,6 @@ above the 200 ms of `failureDelay` while the nodes do not both count as starved.
 On 60 nodes with a Zipf load, the busiest has 1.51 times the mean replica load, and the idlest leader 0.79 of the mean. The busiest log alone is
 3.4 times a node's share, and leaves little for the others in its group. [Earlier attempts](placement-groups.md#the-busiest-node) broke the even
 replica counts. No other was made.
-
-## uneven-disk-shares (open)
-
-On a disk that serves requests in turns, snapshots get 0.42 of the background bandwidth instead of 0.5. The window holds few requests there,
-and each class may have one in flight. No fix was tried.
 
 ## The intervals of group commits
 

@@ -23,8 +23,9 @@
 //
 // # Nesting
 //
-// A class with no request in the window is exempt from the limit on bytes in flight. The holder of a request may
-// therefore wait for a request of class Apply. The holder of an Apply request must wait only for the disk.
+// Apply is exempt from the limit on bytes in flight while it has no request in the window. The holder of a request may
+// therefore wait for a request of class Apply. The holder of an Apply request must wait only for the disk. The other
+// classes get that exemption once the window has been full for a control interval, so a hung request blocks none of them.
 //
 // # Limits
 //

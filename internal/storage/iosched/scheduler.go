@@ -40,6 +40,8 @@ type Scheduler struct {
 	virtualTime float64
 	// inFlightBytes is the sum of classState.inFlightBytes.
 	inFlightBytes int64
+	// turnoverTime is when a request last entered a window that had room for it.
+	turnoverTime time.Time
 	// pacedBytes rises with each grant in the window, and falls by one window in each pacingInterval, down to
 	// -burstBytes.
 	pacedBytes float64
@@ -307,9 +309,12 @@ func (s *Scheduler) grantReadBesideSync() {
 // selectClass returns the waiting class that is furthest behind its part of the window, of those for which it has room.
 func (s *Scheduler) selectClass() (selected Class, isFound bool) {
 	isFull := float64(s.inFlightBytes) >= s.controller.windowBytes
+	// While the window turns over, an exemption would give each class one request of it, whatever its weight.
+	isBlocked := s.now.Sub(s.turnoverTime) >= controlInterval
 	for class := range ClassCount {
 		state := &s.classes[class]
-		if len(state.queue) == 0 || (isFull && state.inFlightBytes > 0) {
+		isExempt := state.inFlightBytes == 0 && (class == Apply || isBlocked)
+		if len(state.queue) == 0 || (isFull && !isExempt) {
 			continue
 		}
 		if !isFound || state.virtualTime < s.classes[selected].virtualTime {
@@ -323,6 +328,9 @@ func (s *Scheduler) selectClass() (selected Class, isFound bool) {
 func (s *Scheduler) grantInWindow(class Class) {
 	state := &s.classes[class]
 	sizeBytes := state.queue[0].sizeBytes
+	if float64(s.inFlightBytes) < s.controller.windowBytes {
+		s.turnoverTime = s.now
+	}
 	s.virtualTime = max(s.virtualTime, state.virtualTime)
 	state.virtualTime = s.virtualTime + float64(sizeBytes)/(policies[class].weight*s.computeBacklogFactor(class))
 	state.inFlightBytes += sizeBytes

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // unlimitedShare is the demand of a consumer that takes all that it gets.
@@ -43,21 +41,10 @@ func TestClassesDivideWindowByWeightWhateverTheirConcurrency(t *testing.T) {
 			totalShare += m.diskShares[class]
 			totalWeight += policies[class].weight
 		}
-		checkShares := func(t require.TestingT) {
-			for class := range workerCounts {
-				require.InDelta(t, policies[class].weight/totalWeight, m.diskShares[class]/totalShare, 0.06,
-					"class=%v", class)
-			}
-		}
-		if s.diskModel == diskModels["in turns"] {
-			knownbug.ExpectFailure(t, "uneven-disk-shares", checkShares)
-		} else {
-			checkShares(t)
-		}
 		for class := range workerCounts {
-			// A window of few requests favours the low weights, because each class may have one in flight.
-			require.Greater(t, m.diskShares[class]/totalShare, 0.8*policies[class].weight/totalWeight, "class=%v",
-				class)
+			expectedShare, share := policies[class].weight/totalWeight, m.diskShares[class]/totalShare
+			require.InDelta(t, expectedShare, share, 0.06, "class=%v", class)
+			require.Greater(t, share, 0.8*expectedShare, "class=%v", class)
 		}
 		require.Greater(t, totalShare, 0.55)
 		require.Less(t, m.p99, 30*time.Millisecond)
@@ -196,6 +183,18 @@ func TestHolderOfFullWindowCanWaitForApply(t *testing.T) {
 		require.NoError(t, s.Run(t.Context(), Snapshot, 2*maxWindowBytes, func() error {
 			return s.Run(t.Context(), Apply, 1, func() error { return nil })
 		}))
+	})
+}
+
+func TestHungHolderOfFullWindowBlocksNoOtherClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		defer s.Submit(Snapshot, restWindowBytes).Finish()
+		startTime := time.Now()
+		for range 100 {
+			require.NoError(t, s.Run(t.Context(), ClientRead, 1, func() error { return nil }))
+		}
+		require.LessOrEqual(t, time.Since(startTime), 2*controlInterval, "the dispatch timer adds up to one interval")
 	})
 }
 
