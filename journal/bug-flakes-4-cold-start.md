@@ -49,3 +49,6 @@ Both parts returned, with two changes:
   It cannot tell that from the onset of an overload.
 - **Tests:** `TestStartupAdmitsNoLargeBurstOnTopOfAQueue` and `TestConsecutiveStallsAtALowLoadCauseNoRefusal` fail without the fix.
   `TestStartupAdmitsAHigherLoadAfterTheBaseDelayHasRisen` fails with ba35f48. The shorter queue of the first overload has only the runs above.
+
+That shorter queue applies only at a low capacity. `thaw-on-busy-disks-leader` got `busy` on a saturated machine in 1 of 18 runs, both with and without
+the fix, and in 2 of 7 runs of all scenarios with it. Its cause is not established.

@@ -238,7 +238,7 @@ func (c *Controller) enterState(now time.Duration, state State) {
 		c.queueDelay = steadyQueueDelay
 	case Overloaded:
 		c.burstBytes = 0
-		if c.state == Startup {
+		if c.state == Startup && c.hasLowCapacity() {
 			// The capacity was measured before apply took its half of the disk, so steadyQueueDelay would cause timeouts.
 			c.queueDelay = longQueueDelay
 		}
@@ -290,10 +290,13 @@ func (c *Controller) hasGrowingQueue() bool {
 	return c.hasQueue() && c.estimator.delay > 2*c.estimator.recentMinDelay+minQueueDelay
 }
 
-// isInitialBurstTooLarge reports whether a queue grows at a commit rate that cannot drain initialBurstBytes in time.
+// isInitialBurstTooLarge reports whether a queue grows at a low commit rate.
 // hasLongQueue would tell too late: the measured delay trails the queue, and apply has yet to take its half of the disk.
-func (c *Controller) isInitialBurstTooLarge() bool {
-	return c.hasGrowingQueue() && c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay)) < initialBurstBytes
+func (c *Controller) isInitialBurstTooLarge() bool { return c.hasGrowingQueue() && c.hasLowCapacity() }
+
+// hasLowCapacity reports whether the measured capacity cannot drain initialBurstBytes in time.
+func (c *Controller) hasLowCapacity() bool {
+	return c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay)) < initialBurstBytes
 }
 
 // computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
