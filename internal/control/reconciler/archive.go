@@ -181,17 +181,22 @@ func (r *reconciler) isOtherSurvivor(state *catalog.State, log *catalog.Log, rep
 	if len(undone) > 0 {
 		return true
 	}
+	isSoleReplica := len(log.Voters)+len(log.Retiring) == 1
 	// A restored sole replica meets no other. It waits for a further recovery, which accounts for those that it missed.
-	if len(log.Voters)+len(log.Retiring) == 1 && r.isSuspect(log.ID) {
+	if isSoleReplica && r.isSuspect(log.ID) {
 		return false
 	}
+	missedHistories, _ := state.Log(ids.CatalogLog).SplitRecoveries(r.saved.Log(ids.CatalogLog))
 	return slices.ContainsFunc(missed, func(recovery catalog.Recovery) bool {
 		if log.ID == ids.CatalogLog {
 			term, found := r.Node.FindHostedTerm(log.ID)
 			return recovery.Survivor == replica && found && term < recovery.Term
 		}
-		// From cluster version 3 on, the true survivor has saved the history of state before its recovery commits.
-		return recovery.Survivor == replica && recovery.Nonce != 0
+		// From cluster version 3 on, the true survivor has saved the history in which its recovery commits. If it has not
+		// saved the recovery too, that was interrupted, and log has had no leader to replace the dropped replicas.
+		isInMissedHistory := len(missedHistories) > 0 && recovery.Nonce > missedHistories[0].Nonce
+		mayBeInterrupted := !isInMissedHistory && isSoleReplica && log.ReplicaCount > 1
+		return recovery.Survivor == replica && recovery.Nonce != 0 && !mayBeInterrupted
 	})
 }
 

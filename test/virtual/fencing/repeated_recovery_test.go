@@ -3,14 +3,12 @@ package fencing
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -187,12 +185,7 @@ func TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived(t *testing.T) {
 		survivor, catalogHost := replicas[0], f.ListOthers(replicas...)[0]
 		killNodes(f.ListOthers(survivor, catalogHost)...)
 		time.Sleep(healTime)
-		survivor.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
-			if strings.Contains(path, "/catalog") {
-				return vfs.ErrNoSpace
-			}
-			return nil
-		})
+		failCatalogWrites(survivor)
 		recoverFrom := func(log string, node *virtual.Node) error {
 			request := &weirv1.RecoverLogRequest{Log: log, FromNode: node.Name, Confirm: true}
 			_, err := catalogHost.Admin.RecoverLog(f.newContext(time.Minute), request)
