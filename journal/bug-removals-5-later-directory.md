@@ -1,4 +1,4 @@
-# removals-5: another directory of a survivor's node joined the recovered log
+# removals-5: another directory of a survivor's node joined the recovered log (open)
 
 **Found by** the independent test of the fix of [restores-3](bug-restores-3-repeated-ids.md). It mirrors [removals-1](bug-removals-1-undone-recovery.md).
 
@@ -14,7 +14,9 @@ meets that rule, a recovery commits only after its node has saved the recovered 
 is now archived only if its log has a leader. Without one it stays, and can still diverge from replicas that return later.
 
 **Cost.** One call for each recovery after that of the catalog. A copy that merely precedes the recovery is archived whole too.
-The rule covers no recovery of a log without one of the catalog.
+
+**Still open.** The rule covers no recovery of a log without one of the catalog. The later records then end in no archive. No fix was built.
 
 **Tests.** `TestLaterDirectoryOfARestoredSurvivorIsArchived`, `TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived`,
 `TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy`.
+`TestLaterDirectoryOfASurvivorIsArchivedInTheSameCatalogHistory` is expected to fail.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestCatalogGrowsWithTheCluster(t *testing.T) {
@@ -169,6 +170,20 @@ func TestNewControllerKeepsAnUnreachableNodeWithArchives(t *testing.T) {
 	m.controller = New(testRepairAfter)
 	m.run(2 * time.Second)
 	require.NotNil(t, m.state.Node(1))
+	m.run(testRepairAfter)
+	require.Nil(t, m.state.Node(1))
+}
+
+func TestUnreachableNodeThatCannotReportArchivesIsKept(t *testing.T) {
+	m := newModel(t, 4, 1, 1)
+	m.nodeWithArchives = 1
+	m.maxClusterVersions = map[ids.NodeID]ids.ClusterVersion{1: ids.ClusterVersion2}
+	m.run(time.Second)
+	m.down[1] = true
+	m.setNodeState(1, catalog.NodeDecommissioning)
+	m.run(5 * time.Second)
+	require.Zero(t, m.countReplicas(1))
+	knownbug.ExpectFailure(t, "removals-6", func(t require.TestingT) { require.NotNil(t, m.state.Node(1)) })
 	m.run(testRepairAfter)
 	require.Nil(t, m.state.Node(1))
 }

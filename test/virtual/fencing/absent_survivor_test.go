@@ -1,6 +1,6 @@
 package fencing
 
-// This file tests recoveries of the catalog while the survivor of a log's earlier recovery is down.
+// This file tests the return of a log's survivor with a directory that has missed a recovery.
 
 import (
 	"strings"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -50,6 +51,50 @@ func TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryOfTheCatalog(t *testin
 		time.Sleep(healTime)
 		require.Equal(t, [][]string{{"shared", "former"}}, f.exportArchives(testLog))
 		f.requireValues(testLog, "shared", "restored")
+	})
+}
+
+func TestLaterDirectoryOfASurvivorIsArchivedInTheSameCatalogHistory(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
+		survivor, laterDisk := f.recoverFromEarlierCopy()
+		survivor.Kill()
+		time.Sleep(healTime)
+		survivor.Disk = laterDisk
+		survivor.Start()
+		time.Sleep(healTime)
+		f.requireValues(testLog, "shared", "restored")
+		archived := f.exportArchives(testLog)
+		knownbug.ExpectFailure(t, "removals-5", func(t require.TestingT) {
+			require.Equal(t, [][]string{{"shared", "former"}}, archived)
+		})
+	})
+}
+
+func TestSoleReplicaSurvivesACatalogThatLacksItsRecovery(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		survivor := f.createUnreplicatedLog()
+		others := f.ListOthers(survivor)
+		lagging, lost := others[0], others[1]
+		f.restoreNodes(f.backUpNodes(backupSet{}, survivor), survivor)
+		lagging.Kill()
+		time.Sleep(healTime)
+		f.recoverLogs(survivor, unreplicatedLog)
+		killNodes(survivor, lost)
+		lagging.Start()
+		time.Sleep(healTime)
+		f.recoverLogs(lagging, catalogLog)
+
+		survivor.Start()
+		time.Sleep(healTime)
+		recoveryErr := f.tryRecovery(lagging, unreplicatedLog)
+		values, err := f.readValues(survivor, unreplicatedLog)
+		if err != nil {
+			require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+		}
+		knownbug.ExpectFailure(t, "survivors-2", func(t require.TestingT) {
+			require.NoError(t, err, "recoveryErr=%v", recoveryErr)
+			require.Equal(t, []string{"only"}, values)
+		})
 	})
 }
 
