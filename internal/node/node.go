@@ -189,6 +189,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		MaxOpenFiles: n.config.MaxStoreFiles,
 		BufferBytes:  memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
 		OnFailure:    n.reportFailure,
+		OnDamage:     n.reportDamage,
 		Logger:       n.config.Logger,
 	})
 	if err != nil {

@@ -102,25 +102,49 @@ func TestOldCopyOfDirectoryStaysOpenAsSuspect(t *testing.T) {
 	require.Empty(t, n.Failed())
 }
 
-func TestDamagedSegmentIsRepairedAndNeverServed(t *testing.T) {
-	const valueBytes = 1000
-	c := startTestCluster(t)
-	leader := c.appendRecords(0, 20, valueBytes)
-	c.checkHashes(leader)
+// damageValue flips a bit of value in the one store file of dataDirectory that holds it, and returns that file.
+func damageValue(t *testing.T, dataDirectory string, value []byte) (damagedPath string) {
+	t.Helper()
 	flipCount := 0
-	require.NoError(t, filepath.WalkDir(filepath.Join(c.configs[leader].Directory, "store"), func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(filepath.Join(dataDirectory, "store"), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(path)
-		if index := bytes.Index(data, createRecord(7, valueBytes).Value); index >= 0 {
+		if index := bytes.Index(data, value); index >= 0 {
 			data[index] ^= 1
 			flipCount++
+			damagedPath = path
 			return os.WriteFile(path, data, 0o600)
 		}
 		return err
 	}))
 	require.Equal(t, 1, flipCount)
+	return damagedPath
+}
+
+func TestReadThatPassesDamageStartsItsRepair(t *testing.T) {
+	const valueBytes = 1000
+	c := startTestCluster(t)
+	leader := c.appendRecords(0, 20, valueBytes)
+	c.checkHashes(leader)
+	value := createRecord(7, valueBytes).Value
+	path := damageValue(t, c.configs[leader].Directory, value)
+
+	_, err := c.nodes[leader].Read(t.Context(), ReadRequest{Log: testLog, From: new(uint64(8))})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		data, err := os.ReadFile(path)
+		return err == nil && bytes.Contains(data, value)
+	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestDamagedSegmentIsRepairedAndNeverServed(t *testing.T) {
+	const valueBytes = 1000
+	c := startTestCluster(t)
+	leader := c.appendRecords(0, 20, valueBytes)
+	c.checkHashes(leader)
+	damageValue(t, c.configs[leader].Directory, createRecord(7, valueBytes).Value)
 
 	request := ReadRequest{Log: testLog, From: new(uint64(7))}
 	_, err := c.nodes[leader].Read(t.Context(), request)

@@ -55,6 +55,8 @@ type Options struct {
 	// OnFailure is called once, on a failed write or fsync or an unreadable WAL. The engine has then
 	// stopped, and so must the node. It must not block or call Close.
 	OnFailure func(error)
+	// OnDamage is that of store.Options.
+	OnDamage func(ids.LogID, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -90,6 +92,7 @@ func New(options Options) (*Engine, error) {
 	directory, err := store.OpenDirectory(store.Options{
 		FS: options.FS, Scheduler: options.Scheduler, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,
+		OnDamage: options.OnDamage,
 	})
 	if err != nil {
 		return nil, err

@@ -45,6 +45,8 @@ type Options struct {
 	// BufferBytes bounds the frames of all stores that wait in memory for a write. Each concurrent Write may exceed
 	// it by its own size. The default is 128 MiB.
 	BufferBytes int64
+	// OnDamage, if not nil, receives the damage that a query tries to pass, which its result may not show. It must not block.
+	OnDamage func(ids.LogID, error)
 }
 
 // Name identifies one store. A log has a second store, of a higher generation, while it receives a

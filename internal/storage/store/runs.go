@@ -102,6 +102,9 @@ func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
 	if v.store.isInspection {
 		return start, false // Its end may come from an unlinked run.
 	}
+	if onDamage := v.store.directory.options.OnDamage; onDamage != nil {
+		onDamage(v.store.name.Log, ErrCorrupt)
+	}
 	known := v.end
 	for _, position := range slices.Concat(v.store.loadStarts(v), v.marks) {
 		if position.Byte > invalid.Byte && position.Byte < known.Byte {
