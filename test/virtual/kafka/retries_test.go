@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -77,5 +78,22 @@ func TestEqualBatchAfterAnAcknowledgementIsNoRetry(t *testing.T) {
 		requireCode(t, kerr.UnknownServerError, b.produce(newAttempt()).ErrorCode)
 		requireCode(t, nil, connectBroker(t, c, leader).produce(newAttempt()).ErrorCode)
 		require.EqualValues(t, 1, b.listOffset(topicName, -1).Offset)
+	})
+}
+
+// KafkaJS with requestTimeout=250 and initialRetryTime=100 ignores a late acknowledgement, and retries after 350 ms.
+func TestRetryAfterAShortTimeoutIsAcknowledged(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		batch := newSequencedBatch(0, 0, "increment")
+		sendAttempt := func() int16 {
+			batch.FirstTimestamp += 350
+			request := newProduceRequest(topicName, 0, encodeBatch(batch))
+			request.Version = 7
+			return b.produce(request).ErrorCode
+		}
+		requireCode(t, nil, sendAttempt())
+		retryCode := sendAttempt()
+		require.EqualValues(t, 1, b.listOffset(topicName, -1).Offset)
+		knownbug.ExpectFailure(t, "refused-retry", func(t require.TestingT) { require.Zero(t, retryCode) })
 	})
 }
