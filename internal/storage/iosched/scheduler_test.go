@@ -233,3 +233,11 @@ func TestSyncLatencyExcludesTheWaitForBandwidth(t *testing.T) {
 		require.Zero(t, s.SyncLatency())
 	})
 }
+
+func TestUnusedWindowStaysAtRestWindowBytes(t *testing.T) {
+	c := windowController{windowBytes: minWindowBytes}
+	for range 100 {
+		c.adjustWindow(observation{duration: controlInterval, latency: time.Millisecond})
+	}
+	require.InDelta(t, restWindowBytes, c.windowBytes, 0)
+}

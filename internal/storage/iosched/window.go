@@ -91,7 +91,8 @@ func (c *windowController) adjustWindow(o observation) {
 	}
 	// The latency says nothing about a window far above the one in use.
 	testedBytes := min(c.windowBytes, max(2*o.usedBytes, restWindowBytes))
-	c.windowBytes = min(max(testedBytes*factor, c.computeFloorBytes()), maxWindowBytes)
+	nextBytes := min(testedBytes*factor, max(2*o.usedBytes*maxGrowthFactor, restWindowBytes))
+	c.windowBytes = min(max(nextBytes, c.computeFloorBytes()), maxWindowBytes)
 }
 
 // adjustBaseline raises the baseline only while the window cannot be the cause of the latency.
