@@ -81,3 +81,16 @@ func TestIntactRecordBetweenTwoDamagedFramesIsReadable(t *testing.T) {
 	_, err = readRecord(s, 2)
 	knownbug.ExpectFailure(t, "space-2", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestIntactKeyIsFoundAfterARestartWithAnUnindexedDamagedFrame(t *testing.T) {
+	m := buildKeyedStream([]byte("a"))
+	s, end := openWithoutCheckpoint(t, Position{}, m.stream)
+	syncStore(t, s)
+	damagedByte := m.positions[3].Byte - 1
+	require.NoError(t, s.getActive().data.writeAt([]byte{^m.stream[damagedByte]}, damagedByte))
+	_, stores := openStores(t, Options{FS: s.directory.options.FS}, 1, s.Extent())
+	_, err := readRecord(stores[0], 5)
+	require.NoError(t, err)
+	_, err = stores[0].LookupKey([]byte{5}, Query{From: 4, Until: end.Offset, MaxRecords: 9, MaxBytes: 999}, end)
+	knownbug.ExpectFailure(t, "damage-2", func(t require.TestingT) { require.NotErrorIs(t, err, ErrCorrupt) })
+}
