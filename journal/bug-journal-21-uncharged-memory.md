@@ -1,6 +1,6 @@
 # journal-21: memory outside every budget, and shares above the limit (partly open)
 
-Recorded in [memory-budget.md](memory-budget.md) and [resource-limits.md](resource-limits.md). Four faults, of which three are fixed.
+Recorded in [memory-budget.md](memory-budget.md) and [resource-limits.md](resource-limits.md). Three faults, of which two are fixed.
 
 ## The count of received bytes drifted
 
@@ -46,22 +46,19 @@ default, and each load stopped after 45 s. The runtime collects late, so about 8
 | Kafka requests behind a long poll | 83 | 686 |
 | Seven of these together | **158** | 921 |
 
-## Connections and calls ignored the heap
-
-The last row shows the effect. Pressure lowered only the caches and admission. From 110% of the runtime's limit, it now also lowers the limits on
-clients' connections and calls, and a sweep closes the excess. That frees every share that a connection holds.
-
-| `TestSeveralFullSharesKeepTheMemoryLimit`, resident MiB of 128 | Before | After |
-|---|---|---|
-| 1,200 connections and 3,600 tails, before or after full keys and producers | 133 to 161 | 91 to 108, in 20 runs |
-
-- **Failed attempt:** refusal from 100% and eviction from 110%. Waiting readers then held the node between the two, and no publisher got in again.
-- **Cost:** such a node closes connections, whose appends in progress have an unknown result. An operator's call can be refused for a few seconds.
-- The seven loads of the table above were not run again.
-
 ## Open: the shares add up to 1.6 times the limit
 
-Keys, producers, cursors and the backlog's metadata grow with what other nodes lead, and pressure does not stop that. Lower shares would lower documented limits on connections, calls and Kafka requests, and were not tried.
+The last row shows the effect. Lower shares would lower documented limits on connections, calls and Kafka requests, and were not tried.
 Commit 077ae76 had raised the bound on the shares that cannot shrink from 3/4 of the limit to all of it, when it added those of
 Kafka and tunnels to the table. `TestSharesWithoutKafkaAndTunnelsFitThreeQuarters` restores the bound for all the others.
 `TestAllSharesFitThreeQuarters` applies it to all, and is expected to fail.
+
+An independent test also reached 156 to 188 MiB of 128 with nothing but keyed appends to 2,000 to 2,700 logs.
+
+## Failed attempt: shedding connections and calls (515aa1c)
+
+From 110% of the runtime's limit, the node lowered its limits on clients' connections and calls, and closed the excess. With 1,200 connections, 3,600 tails
+and full keys and producers, the peak fell from 133–161 to 91–108 MiB of 128. A first version, which refused from 100%, let no publisher in again.
+
+The independent test filled the memory with retained keys instead, which shedding cannot free. With 80 connections at 20 appends/s, 10% of the appends then timed
+out and over 70% of an operator's calls were refused, in 3 of 3 runs, for no gain in memory. None failed without the change, so it was undone.

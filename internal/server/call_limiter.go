@@ -29,9 +29,8 @@ const (
 // callLimiter admits every gRPC and HTTP call. It bounds their number separately for each security.Class, so that
 // no class can use up the calls of another, and it decodes their requests within the requestBudget.
 type callLimiter struct {
-	guard     *security.Guard
-	requests  *requestBudget
-	heapUsage connlimit.HeapUsage
+	guard    *security.Guard
+	requests *requestBudget
 	// responses and listings are charged for the responses of gRPC calls.
 	responses, listings *responseBudget
 	limits              [security.ClassCount]int64
@@ -60,10 +59,6 @@ func (l *callLimiter) beginCall(call *connlimit.Call, caller security.Caller, cl
 	if count > l.limits[class] {
 		l.endCall(class, weight)
 		return newBusyError("the node is serving %d %v calls, which is its limit", l.limits[class], class)
-	}
-	if class == security.ClassClient && !l.heapUsage.AllowsCount(count, l.limits[class]) {
-		l.endCall(class, weight)
-		return newBusyError("the node is serving %d %v calls, and is short of memory", count-weight, class)
 	}
 	return nil
 }

@@ -25,22 +25,6 @@ func TestEachClassOfCallersHasItsOwnLimit(t *testing.T) {
 	}
 }
 
-func TestMemoryShortageLowersOnlyTheCallLimitOfClients(t *testing.T) {
-	limiter := newCallLimiter(nil, 128<<20)
-	usagePercent := int64(110)
-	limiter.heapUsage = func() int64 { return usagePercent }
-	fillLimit := func(class security.Class) int64 {
-		for err := error(nil); err == nil; {
-			err = limiter.beginCall(nil, security.Caller{}, class, 1)
-		}
-		return limiter.counts[class].Load()
-	}
-	require.Equal(t, limiter.limits[security.ClassClient]/8, fillLimit(security.ClassClient))
-	require.Equal(t, limiter.limits[security.ClassNode], fillLimit(security.ClassNode))
-	usagePercent = 109
-	require.Equal(t, limiter.limits[security.ClassClient], fillLimit(security.ClassClient))
-}
-
 func TestJSONElementsAreCountedAndCharged(t *testing.T) {
 	budget := newRequestBudget(1 << 20)
 	reserveRecords := func(recordCount int) (int64, error) {

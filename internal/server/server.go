@@ -99,9 +99,8 @@ type Config struct {
 	Logger                                 *slog.Logger
 	// Certificates, if not nil, enables TLS and authentication.
 	Certificates *security.Certificates
-	// ThreadCount and HeapUsagePercent are those of node.Config.
-	ThreadCount      int
-	HeapUsagePercent connlimit.HeapUsage
+	// ThreadCount is that of node.Config.
+	ThreadCount int
 	// Network opens the connections of tunnels. The default is socket.OS.
 	Network socket.Network
 	// LeaderNotices is told of the leaderships of the local node.
@@ -138,7 +137,6 @@ func New(config Config) *Server {
 		transport = credentials.NewTLS(limitHandshakes(config.Certificates.NewGRPCConfig(), config.ThreadCount))
 	}
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
-	server.calls.heapUsage = config.HeapUsagePercent
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
 	server.calls.responses, server.calls.listings = server.responses, &server.listings.responses
 	server.grpcServer = grpc.NewServer(
@@ -243,8 +241,6 @@ func (s *Server) limitListener(
 	limited := connlimit.NewListener(listener, maxConnections, limitBytes, s.config.Logger)
 	limited.AnonymousLimitBytes = budget.AnonymousRequests.ComputeBytes(s.config.MemoryBytes) / clientListenerCount
 	limited.MaxCalls = maxCalls
-	limited.HeapUsage = s.config.HeapUsagePercent
-	limited.MaxClientCalls = s.calls.limits[security.ClassClient]
 	go limited.RunSweeps(ctx, s.config.Cluster.Catalog)
 	return limited
 }

@@ -268,7 +268,6 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 		Network:            host.Network,
 		Outcomes:           adminService.Outcomes,
 		ThreadCount:        host.ThreadCount,
-		HeapUsagePercent:   host.HeapUsagePercent,
 		LeaderNotices:      notices,
 		Admin:              adminService,
 		Certificates:       certificates,

@@ -56,15 +56,10 @@ func (c *Connection) AdmitCaller(class security.Class) error {
 	defer l.mutex.Unlock()
 	clientLimit := l.maxConnections - l.maxConnections/reservedConnectionDivisor
 	admittedCount := len(l.connections) - l.anonymous.Len()
-	isNewClient := class == security.ClassClient && !c.isAdmitted.Load()
-	if isNewClient && admittedCount >= clientLimit {
+	if class == security.ClassClient && admittedCount >= clientLimit && !c.isAdmitted.Load() {
 		l.warnOfLimit()
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the node has %d client connections, which is its limit", clientLimit)
-	}
-	if isNewClient && !l.HeapUsage.AllowsCount(int64(admittedCount+1), int64(l.maxConnections)) {
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the node has %d client connections, and is short of memory", admittedCount)
 	}
 	l.anonymous.Remove(c.anonymousElement)
 	c.mutex.Lock()

@@ -52,12 +52,8 @@ type Listener struct {
 	AnonymousLimitBytes int64
 	// MaxCalls, unless zero, is the number of calls that need no charge.
 	MaxCalls int64
-	// HeapUsage lowers the limits of clients while the node is short of memory.
-	HeapUsage HeapUsage
-	// MaxClientCalls, unless zero, is the limit on the calls of clients that HeapUsage lowers.
-	MaxClientCalls int64
-	logger         *slog.Logger
-	warnings       rate.Sometimes
+	logger   *slog.Logger
+	warnings rate.Sometimes
 
 	leases receiveLeases
 	// heldBytes is the sum over the admitted connections, and anonymousBytes that over the others.

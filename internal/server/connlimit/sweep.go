@@ -54,7 +54,6 @@ func (l *Listener) sweepConnections(state *catalog.State) {
 		_ = connection.Close()
 	}
 	l.evictStuckReaders(stuck)
-	l.evictClients()
 }
 
 // listExcessAnonymousConnections counts one more sweep for each anonymous connection.
