@@ -5,7 +5,7 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | Test | Problem | State |
 |---|---|---|
 | `TestSlowLeaderIsReplacedAndNamed/loss=5%` | Failed 1 of 100. | [The cause is reduced](bug-late-verdict-on-packet-loss.md); a late verdict stays possible. |
-| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The failure above the peak is [fixed](bug-flakes-4-cold-start.md). |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The failure above the peak is [diagnosed, and its fix was undone](bug-flakes-4-cold-start.md). |
 | `hung-disk-replaced`, `one-log-slow` | Failed beside other scenarios. | The first is [fixed](bug-flakes-3-checkpoint-waits-for-window.md). The second is open: see below. |
 | `TestRollingUpgradeMissesNoDeadline/73651c4` | Failed once as the first v0.2.0 node stopped: a new franz-go client does not retry an EOF in its first handshake. | The test was wrong, and sets `AlwaysRetryEOF`. Its assertions are the same. |
 | `TestManyProducersOnManyLogsKeepTheMemoryLimit` | One failure is unexplained. | Not reached. |

@@ -27,8 +27,6 @@ const (
 	startupGain = 3
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
 	steadyBurstBytes = 4 << 20
-	// reducedBurstBytes replaces both bursts while appends queue, until an overload has shown the capacity.
-	reducedBurstBytes = initialBurstBytes / 4
 	// minLimitBytes is the lowest limit. Overloaded nodes add it to theirs, so that those that share a bottleneck
 	// converge to equal shares.
 	minLimitBytes = 64 << 10
@@ -238,10 +236,6 @@ func (c *Controller) enterState(now time.Duration, state State) {
 		c.queueDelay = steadyQueueDelay
 	case Overloaded:
 		c.burstBytes = 0
-		if c.state == Startup && c.hasLowCapacity() {
-			// The capacity was measured before apply took its half of the disk, so steadyQueueDelay would cause timeouts.
-			c.queueDelay = longQueueDelay
-		}
 	case Probing:
 		c.probe = newProbe(now, min(c.estimator.delay, maxAllowedDelay), c.estimator.baseDelay)
 	default:
@@ -254,7 +248,7 @@ func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 	isRefusing := c.IsRefusing(now)
 	switch {
 	case c.state == Startup && isRefusing && !c.hasQueue(),
-		c.state == Startup && !isRefusing && (c.burstBytes < steadyBurstBytes || c.isInitialBurstTooLarge()):
+		c.state == Startup && !isRefusing && c.burstBytes < steadyBurstBytes:
 		return Startup
 	case !isRefusing:
 		return Steady
@@ -282,21 +276,6 @@ func (c *Controller) hasQueue() bool {
 // hasLongQueue also allows for a third fsync, which a new WAL segment takes.
 func (c *Controller) hasLongQueue() bool {
 	return c.estimator.delay > min(3*c.getBaseDelay()+longQueueDelay, maxAllowedDelay)
-}
-
-// hasGrowingQueue is false once the delay has stayed at a higher level, as after a rise of the round-trip time. Only
-// a delay that keeps rising shows that the commit rate is the capacity, and not the offered load.
-func (c *Controller) hasGrowingQueue() bool {
-	return c.hasQueue() && c.estimator.delay > 2*c.estimator.recentMinDelay+minQueueDelay
-}
-
-// isInitialBurstTooLarge reports whether a queue grows at a low commit rate.
-// hasLongQueue would tell too late: the measured delay trails the queue, and apply has yet to take its half of the disk.
-func (c *Controller) isInitialBurstTooLarge() bool { return c.hasGrowingQueue() && c.hasLowCapacity() }
-
-// hasLowCapacity reports whether the measured capacity cannot drain initialBurstBytes in time.
-func (c *Controller) hasLowCapacity() bool {
-	return c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay)) < initialBurstBytes
 }
 
 // computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
@@ -340,8 +319,7 @@ func (c *Controller) updateLimit() {
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100/probeDivisor
 	case c.state == Overloaded:
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
-	case c.hasLongQueue(), c.state == Startup && c.isInitialBurstTooLarge():
-		limitBytes = max(limitBytes, min(c.burstBytes, reducedBurstBytes))
+	case c.hasLongQueue():
 	case c.state == Startup:
 		maxBurstBytes := initialBurstBytes + c.estimator.computeBytes(startupGain*c.getBaseDelay())
 		limitBytes = max(limitBytes, min(c.burstBytes, maxBurstBytes))

@@ -39,8 +39,6 @@ type estimator struct {
 	// baseDelay <= delay is the part that a lower limit would not shorten: slow fsyncs, a distant quorum, or the
 	// scheduling of shared CPUs.
 	baseDelay time.Duration
-	// recentMinDelay <= delay rises as slowly as baseDelay, but up to the whole delay.
-	recentMinDelay time.Duration
 }
 
 // hasSample is false during a stall, which says nothing about the capacity.
@@ -57,7 +55,6 @@ func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
 	if e.delay == 0 {
 		e.delay = delay
 		e.baseDelay = delay
-		e.recentMinDelay = delay
 	}
 	// Commits come in groups, about one for each delay, so the averages span a few.
 	weight := float64(elapsed) / float64(elapsed+2*sampleInterval+delay)
@@ -65,7 +62,6 @@ func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
 	e.capacity = max(e.capacity, e.commitRate)
 	e.delay += time.Duration(weight * float64(delay-e.delay))
 	e.baseDelay = min(e.baseDelay, e.delay)
-	e.recentMinDelay = min(e.recentMinDelay+elapsed/driftDivisor, e.delay)
 
 	e.sampleTime = now
 	e.sampleBytes = 0
