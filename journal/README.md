@@ -128,9 +128,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [access-3: `weir read` ignores SIGTERM while its output is slow](bug-access-3-ignored-cancellation.md)
 - [access-4: `Read` refuses the end of a page from after a recovery](bug-access-4-false-recovery-error.md)
 - [access-5: small Kafka requests with large responses exceed the memory limit](bug-access-5-kafka-listings-memory.md)
-- [assignments-3: an unavailable partition fails the other offsets of a commit (open)](bug-assignments-3-unavailable-commit.md)
+- [assignments-3: an unavailable partition fails the other offsets of a commit](bug-assignments-3-unavailable-commit.md)
 - [assignments-4: SetCursor keeps refusing offsets of a recreated log](bug-assignments-4-false-cursor-refusal.md)
-- [assignments-5: a cooperative librdkafka member never reads its partitions (open)](bug-assignments-5-abandoned-partitions.md)
+- [assignments-5: a cooperative librdkafka member never reads its partitions](bug-assignments-5-abandoned-partitions.md)
 - [audit-1: a leader that missed a move and a raised retention removes records](bug-audit-1-missed-move.md)
 - [audit-2: an idle log never expired if its leader changed more often than its retention age](bug-audit-2-idle-log-never-expires.md)
 - [audit-3: a new `Tail` of an existing log gets `NOT_FOUND`](bug-audit-3-new-tail.md)
@@ -149,6 +149,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
 - [callers-5: the second holder of an offset continues in a recreated log (open)](bug-callers-5-shared-offset.md)
+- [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound` (open)](bug-callers-6-false-not-found.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
@@ -166,13 +167,16 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [copies-2: `log recover --possible-loss` omitted a log that shrank after the copy](bug-copies-2-shrunk-log.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
+- [damage-1: a read that passes a damaged frame starts no repair](bug-damage-1-passed-damage.md)
+- [damage-2: after a restart, an unrepairable frame fails every key lookup (open)](bug-damage-2-unindexed-keys.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
-- [early-creation: a log that is created right after a restore waits for an operator (open)](bug-early-creation-after-a-restore.md)
+- [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
+- [equal-batch: a new KafkaJS batch is acknowledged as the retry of an equal one](bug-equal-batch-false-retry.md)
 - [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
 - [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
@@ -189,7 +193,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
 - [foreign-frames: a foreign frame raises the end of a store without a WAL (open)](bug-foreign-frames-inflated-end.md)
+- [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
+- [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
 - [An unfinished deletion deleted later offsets (groups-2, groups-3)](bug-groups-2-unfinished-deletion.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
@@ -258,6 +264,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
 - [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
@@ -280,7 +287,18 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [`log recover` overlooked nodes that had returned up to 300 ms earlier](bug-recovery-during-a-backoff.md)
 - [recovery-offset: `log recover --yes` continues from an earlier offset than it has shown](bug-recovery-offset-below-its-plan.md)
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
+- [refused-retry: a real Kafka retry is refused as a new send (open)](bug-refused-retry-short-timeout.md)
+- [refusing-leader: a new Go client cannot reach a leader that refuses new connections](bug-refusing-leader-new-connections.md)
+- [removals-1, removals-2: the survivor of an undone recovery served its records (partly open)](bug-removals-1-undone-recovery.md)
+- [removals-4: a log that is created before its restored nodes start waits for an operator (open)](bug-removals-4-creation-before-a-restore.md)
+- [removals-5: another directory of a survivor's node joined the recovered log (open)](bug-removals-5-later-directory.md)
+- [removals-6: a stopped node of v0.2.0 is removed without the wait for its archives (open)](bug-removals-6-unreported-archives.md)
+- [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
 - [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
+- [restores-1, restores-4, restores-6: the carry-over was skipped, blocked a recovery, or undid a later change](bug-restores-1-carry-over.md)
+- [restores-2, restores-5: a dropped replica deleted records that its log no longer had](bug-restores-2-shared-offset.md)
+- [restores-3: two restores of one copy assigned the same node IDs and replica IDs](bug-restores-3-repeated-ids.md)
+- [restores-7: a restored node that waited for the catalog blocked its recovery](bug-restores-7-waiting-node.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)
@@ -289,9 +307,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
+- [skipped-response: an isolated node omits one response, and a Java producer hangs](bug-skipped-response-java-hang.md)
+- [slow-deletion: a deletion timed out beside a hung disk](bug-slow-deletion-beside-a-hung-disk.md)
 - [space-1: damage in expired records blocks the move of a sole replica](bug-space-1-expired-damage-of-a-sole-replica.md)
-- [space-2: intact records after unrepaired damage are unreadable (open)](bug-space-2-records-behind-damage.md)
+- [space-2: intact records after unrepaired damage are unreadable (partly open)](bug-space-2-records-behind-damage.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
+- [static-member: the only static librdkafka member is fenced](bug-static-member-fenced.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)
@@ -301,8 +322,15 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [storage-9: a lowered retention is exceeded several times over (partly open)](bug-storage-9-lowered-retention.md)
+- [survivors-1: the survivor of an interrupted recovery was archived](bug-survivors-1-interrupted-recovery.md)
+- [survivors-2: a catalog from a lagging node archives a log's only replica (open)](bug-survivors-2-lagging-catalog.md)
+- [thaw-busy: a new leader on busy disks keeps answering `busy` (open)](bug-thaw-sustained-busy.md)
 - [trims-1, trims-2, trims-5: a recovered catalog takes effect before its carry-over](bug-trims-1-pending-carry-over.md)
 - [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
+- [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
+- [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
+- [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (open)](bug-unlisted-cursor-group-deletion.md)
+- [unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery](bug-unrecorded-recovery-and-shrink.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
 - [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
 - [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)](bug-upgrades-3-chown-after-v0.1.0.md)
