@@ -174,6 +174,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
+- [durability-1: the last intact copy in an unusable import is never used for a repair (open)](bug-durability-1-last-copy-in-an-import.md)
+- [durability-2: the status is `healthy` after a repair has failed (open)](bug-durability-2-status-omits-damage.md)
 - [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
 - [equal-batch: a new KafkaJS batch is acknowledged as the retry of an equal one](bug-equal-batch-false-retry.md)
