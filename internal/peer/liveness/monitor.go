@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
-	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // Timing holds the detector's durations. A zero field takes its default.
 type Timing struct {
-	// Interval is the time between the heartbeats of one lane. The default is 100 ms.
+	// Interval is the longest time between the heartbeats of one lane. The default is 100 ms.
 	Interval time.Duration
 	// SuspectTimeout is the silence after which a peer is suspected. The default is 600 ms.
 	SuspectTimeout time.Duration
@@ -64,6 +64,13 @@ type Monitor struct {
 	lane transport.Lane
 }
 
+// drawStepDelay returns 80 to 100% of one lane's part of Interval. Probes with a fixed period could all arrive in the
+// short time for which a peer runs in each period of its CPU quota, and would then measure no delay.
+func (t Timing) drawStepDelay() time.Duration {
+	maxDelay := t.Interval / transport.LaneCount
+	return maxDelay - rand.N(maxDelay/5)
+}
+
 // Start returns a running Monitor. It begins to send and to judge once the transport is ready.
 func Start(config Config) *Monitor {
 	config.Timing = config.Timing.withDefaults()
@@ -100,7 +107,7 @@ func (m *Monitor) run(ctx context.Context) {
 		m.runStep(now.Sub(previous))
 		previous = now
 		select {
-		case <-timer.AfterAligned(m.config.Timing.Interval / transport.LaneCount):
+		case <-time.After(m.config.Timing.drawStepDelay()):
 		case <-m.config.Transport.Refusals():
 		case <-ctx.Done():
 			return
