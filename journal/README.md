@@ -178,6 +178,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [durability-2: the status is `healthy` after a repair has failed (open)](bug-durability-2-status-omits-damage.md)
 - [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
+- [empty-produce: KafkaJS resolves sends that were not stored (open)](bug-empty-produce-kafkajs.md)
 - [equal-batch: a new KafkaJS batch is acknowledged as the retry of an equal one](bug-equal-batch-false-retry.md)
 - [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
 - [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
@@ -332,6 +333,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
+- [unknown-producer: an idempotent librdkafka producer stops after a failover (open)](bug-unknown-producer-librdkafka.md)
 - [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (open)](bug-unlisted-cursor-group-deletion.md)
 - [unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery](bug-unrecorded-recovery-and-shrink.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)

@@ -97,3 +97,14 @@ func TestRetryAfterAShortTimeoutIsAcknowledged(t *testing.T) {
 		knownbug.ExpectFailure(t, "refused-retry", func(t require.TestingT) { require.Zero(t, retryCode) })
 	})
 }
+
+// KafkaJS resolves a send for which it has built a request without topics, unless that request fails.
+func TestProduceWithoutTopicsIsNotAcknowledged(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		request := newProduceRequest(topicName, 0, nil)
+		request.Version, request.Topics = 7, nil
+		b.sendRequest(request)
+		_, err := b.receiveResponse(request)
+		knownbug.ExpectFailure(t, "empty-produce", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
