@@ -70,6 +70,9 @@ func (c *connection) startProduce(
 	if err != nil {
 		return nil, err
 	}
+	if partitionCount == 0 {
+		return c.refuseEmptyProduce(header), nil
+	}
 	startTime := time.Now()
 	heldBytes := int64(partitionCount) * producedPartitionBytes
 	if err := c.socket.ReserveBytes(heldBytes); err != nil {
@@ -87,7 +90,6 @@ func (c *connection) startProduce(
 		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}),
 	}
 	pending.pendingCount.Store(int64(partitionCount))
-	pending.CompleteAppends(nil) // This completes a request without partitions.
 	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, pending)
 	c.droppedBatches = nil
 	needsResponse := request.Acks != 0
@@ -114,6 +116,16 @@ func (c *connection) startProduce(
 		return &pending.response, nil
 	}
 	return &exchange{header: header, heldBytes: nameBytes, ready: pending.done, buildResponse: waitForResponse}, nil
+}
+
+// refuseEmptyProduce closes the connection, because a response without topics has no error code. KafkaJS sends such a
+// request in place of a send's records when it has confused two node IDs, and takes the response for their
+// acknowledgement. Earlier requests are answered and later ones are not read, so the client's retries repeat no append.
+func (c *connection) refuseEmptyProduce(header requestHeader) *exchange {
+	c.session.hasFailed = true
+	return &exchange{header: header, buildResponse: func(context.Context) (kmsg.Response, error) {
+		return nil, fmt.Errorf("%w: a Produce request has no topic; replace a KafkaJS producer that repeats it", errProtocol)
+	}}
 }
 
 // countResults adds the results of a request to the cluster's status.

@@ -23,7 +23,7 @@ type session struct {
 	// token is empty in a cluster without authentication.
 	token                         string
 	hasMechanism, isAuthenticated bool
-	// hasFailed means that the connection ends after the response to its last request.
+	// hasFailed means that the connection reads no further request, and ends after the pending responses.
 	hasFailed bool
 }
 

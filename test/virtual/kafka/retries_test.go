@@ -98,13 +98,22 @@ func TestRetryAfterAShortTimeoutIsAcknowledged(t *testing.T) {
 	})
 }
 
-// KafkaJS resolves a send for which it has built a request without topics, unless that request fails.
+// KafkaJS resolves a send for which it has built a request without topics, unless that request fails. It retries all
+// unanswered requests of the connection, so none of them may be stored.
 func TestProduceWithoutTopicsIsNotAcknowledged(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, b broker) {
-		request := newProduceRequest(topicName, 0, nil)
-		request.Version, request.Topics = 7, nil
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := connectBroker(t, c, leader)
+		request := newProduceRequest(topicName, 0, encodeBatch(newBatch("a")))
+		emptyRequest := &kmsg.ProduceRequest{Version: 7, Acks: -1}
 		b.sendRequest(request)
-		_, err := b.receiveResponse(request)
-		knownbug.ExpectFailure(t, "empty-produce", func(t require.TestingT) { require.Error(t, err) })
+		b.sendRequest(emptyRequest)
+		b.sendRequest(request)
+		response, err := b.receiveResponse(request)
+		require.NoError(t, err)
+		requireCode(t, nil, response.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode)
+		_, err = b.receiveResponse(emptyRequest)
+		require.Error(t, err)
+		time.Sleep(time.Second)
+		require.EqualValues(t, 1, connectBroker(t, c, leader).listOffset(topicName, -1).Offset)
 	})
 }
