@@ -9,6 +9,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
@@ -83,7 +84,7 @@ func (s *logService) connectTunnel(ctx context.Context, target *catalog.Node) (i
 		return s.tunnelListener.openConnection(ctx)
 	}
 	hop := s.cluster.FindTunnelHop(target.ID)
-	if hop == 0 || hopCount >= maxTunnelHops {
+	if hop == 0 || hopCount >= cluster.MaxTunnelHops {
 		return nil, failure
 	}
 	return s.forwardTunnel(ctx, hop, target.Address)

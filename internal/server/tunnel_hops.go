@@ -17,12 +17,8 @@ import (
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
-const (
-	// tunnelHopsHeader is the number of nodes that have passed a tunnel on.
-	tunnelHopsHeader = "weir-tunnel-hops"
-	// maxTunnelHops allows a former and the current leader of the catalog, the relay of a batch, and the target.
-	maxTunnelHops = 4
-)
+// tunnelHopsHeader is the number of nodes that have passed a tunnel on.
+const tunnelHopsHeader = "weir-tunnel-hops"
 
 // countTunnelHops returns 0 for a tunnel that comes from a client.
 func countTunnelHops(ctx context.Context) (hopCount uint64) {

@@ -11,6 +11,9 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
+// MaxTunnelHops allows a former and the current leader of the catalog, the relay of a batch, and the target.
+const MaxTunnelHops = 4
+
 // FindTunnelHop returns the next node on that path to target, or 0. It returns 0 for a suspected target, so that the
 // clients of a failed node add no load to the catalog's leader.
 func (c *Cluster) FindTunnelHop(target ids.NodeID) ids.NodeID {

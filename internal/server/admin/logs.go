@@ -359,7 +359,9 @@ func (s *Service) DescribeLog(
 	if err != nil {
 		return nil, err
 	}
-	view := s.surveyLogs(ctx, local.state, []*catalog.Log{log}).viewLog(log)
+	surveyed := s.surveyLogs(ctx, local.state, []*catalog.Log{log})
+	s.addRelayedStatuses(ctx, surveyed)
+	view := surveyed.viewLog(log)
 	response := &weirv1.DescribeLogResponse{
 		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),
 		Leader: view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),

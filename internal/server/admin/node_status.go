@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -21,10 +20,8 @@ const (
 	stateDiverged = "diverged"
 )
 
-// GetNodeStatus reports this node and its replicas.
-func (s *Service) GetNodeStatus(
-	_ context.Context, request *weirv1.GetNodeStatusRequest,
-) (*weirv1.GetNodeStatusResponse, error) {
+// reportNodeStatus reports this node and its replicas.
+func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv1.GetNodeStatusResponse, error) {
 	local, err := s.getLocalNode()
 	if err != nil {
 		return nil, err

@@ -42,6 +42,7 @@ func (s *Service) GetStatus(ctx context.Context,
 	}
 	surveyed := s.surveyNodes(ctx, state, allNodes)
 	s.confirmLeaders(ctx, surveyed)
+	s.addRelayedStatuses(ctx, surveyed)
 	response := buildStatus(surveyed, request.GetLogSearch())
 	if s.cluster.HasLostCatalog() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
@@ -261,10 +262,13 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 			"%s lost its data and joined again; %d of its former replicas are not replaced yet", member.Name, findings.hosted.count)
 		return
 	}
-	if status == nil {
-		status = &weirv1.NodeStatus{Error: grpcstatus.Convert(b.errs[member.ID]).Message()}
+	callError := grpcstatus.Convert(b.errs[member.ID]).Message()
+	if status == nil || callError != "" {
 		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s",
-			member.Name, member.Address, status.Error)
+			member.Name, member.Address, callError)
+	}
+	if status == nil {
+		status = &weirv1.NodeStatus{Error: callError}
 	} else {
 		b.diagnoseNode(member.Name, status, findings)
 		b.diagnoseMemory(member, findings)

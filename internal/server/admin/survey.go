@@ -27,6 +27,8 @@ type survey struct {
 	nodes    map[ids.NodeID]*weirv1.NodeStatus
 	errs     map[ids.NodeID]error
 	replicas map[replicaKey]*weirv1.ReplicaStatus
+	// logsByNode has the logs that each node was asked for. An empty list stands for all.
+	logsByNode map[ids.NodeID][]uint64
 	// newerLogs replaces the entries of state for logs whose replicas may have moved during the survey.
 	newerLogs map[ids.LogID]*catalog.Log
 	// deletedLogs has the logs of state whose deletion began during the survey.
@@ -49,32 +51,50 @@ func (s *Service) surveyLogs(ctx context.Context, state *catalog.State, logs []*
 // surveyNodes asks each node in logsByNode for the listed replicas, or for all if its list is empty.
 func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByNode map[ids.NodeID][]uint64) *survey {
 	timeout := reportTimeout + time.Duration(len(logsByNode))*surveyTimeoutPerNode
-	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
-		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
-			client, err := s.dialNode(id)
-			if err != nil {
-				return nil, err
-			}
-			response, err := cluster.QueryNode(ctx, client.GetNodeStatus, &weirv1.GetNodeStatusRequest{LogIds: logsByNode[id]})
-			if actual := response.GetStatus().GetNode(); err == nil &&
-				(ids.NodeID(actual.GetId()) != id || actual.GetName() != state.NodeName(id)) {
-				err = fmt.Errorf("node %s with ID %d answers at its address", actual.GetName(), actual.GetId())
-			}
-			return response, err
-		})
 	result := &survey{
-		state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs,
+		state: state, logsByNode: logsByNode, nodes: map[ids.NodeID]*weirv1.NodeStatus{},
 		replicas: map[replicaKey]*weirv1.ReplicaStatus{}, newerLogs: map[ids.LogID]*catalog.Log{},
 		deletedLogs: map[ids.LogID]bool{},
 	}
+	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
+		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
+			return s.queryStatus(ctx, result, id, id)
+		})
+	result.errs = errs
+	result.addResponses(responses)
+	return result
+}
+
+// queryStatus asks recipient for the status of target, and refuses that of another node.
+func (s *Service) queryStatus(
+	ctx context.Context, surveyed *survey, recipient, target ids.NodeID,
+) (*weirv1.GetNodeStatusResponse, error) {
+	response, err := s.callGetNodeStatus(ctx, recipient, &weirv1.GetNodeStatusRequest{LogIds: surveyed.logsByNode[target]})
+	if actual := response.GetStatus().GetNode(); err == nil &&
+		(ids.NodeID(actual.GetId()) != target || actual.GetName() != surveyed.state.NodeName(target)) {
+		err = fmt.Errorf("node %s with ID %d answers at its address", actual.GetName(), actual.GetId())
+	}
+	return response, err
+}
+
+func (s *Service) callGetNodeStatus(
+	ctx context.Context, id ids.NodeID, request *weirv1.GetNodeStatusRequest,
+) (*weirv1.GetNodeStatusResponse, error) {
+	client, err := s.dialNode(id)
+	if err != nil {
+		return nil, err
+	}
+	return cluster.QueryNode(ctx, client.GetNodeStatus, request)
+}
+
+func (v *survey) addResponses(responses map[ids.NodeID]*weirv1.GetNodeStatusResponse) {
 	for id, response := range responses {
-		result.nodes[id] = response.Status
-		outcomes.Merge(&result.outcomes, response.Outcomes)
+		v.nodes[id] = response.Status
+		outcomes.Merge(&v.outcomes, response.Outcomes)
 		for _, status := range response.Replicas {
-			result.replicas[replicaKey{ids.LogID(status.LogId), ids.ReplicaID(status.ReplicaId)}] = status
+			v.replicas[replicaKey{ids.LogID(status.LogId), ids.ReplicaID(status.ReplicaId)}] = status
 		}
 	}
-	return result
 }
 
 // updateReplicas adopts later statuses from nodes that v has. A node's LeaderCount includes the logs that it has begun

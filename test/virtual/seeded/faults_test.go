@@ -114,9 +114,6 @@ func (s *scenario) degradeInterface() {
 	egress := drawElement(s.random, conditions, conditions, network.Conditions{})
 	ingress := drawElement(s.random, conditions, conditions, network.Conditions{})
 	s.logEvent("degrades an interface", "node", name, "egress", egress, "ingress", ingress)
-	if egress.IsRefusing || ingress.IsRefusing {
-		s.faults.refusingNames = append(s.faults.refusingNames, name)
-	}
 	s.Network.SetInterface(name, egress, ingress)
 }
 

@@ -28,8 +28,6 @@ type faultState struct {
 	nodes []*virtual.Node
 	// isIntermittent means that a fault may let some requests succeed and others fail.
 	isIntermittent bool
-	// refusingNames has the nodes that may refuse new connections from every host, and keep their current ones.
-	refusingNames []string
 }
 
 func (s *scenario) recordFault(isIntermittent bool, nodes ...*virtual.Node) {
@@ -143,10 +141,6 @@ func (s *scenario) checkProbe(result probe, faultyNames []string) {
 	isUnavailable := status.GetHealth() == "unavailable"
 	if result.firstErr != nil && result.secondErr != nil && !s.faults.isIntermittent {
 		require.True(s.t, isUnavailable, "the status hides that a log takes no appends")
-	}
-	// A leader that refuses only new connections has not failed, and still serves the clients that are connected.
-	if !isUnavailable && slices.Contains(s.faults.refusingNames, status.GetLeader()) {
-		return
 	}
 	faultyCount := 0
 	for _, name := range faultyNames {

@@ -1,0 +1,71 @@
+package admin
+
+// This file obtains the status of a node that only other nodes can reach. Its logs would otherwise seem unavailable.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/metadata"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// statusRelayHeader makes GetNodeStatus report another node. Its value has statusRelayFormat: that node's ID, and
+	// the number of nodes that have passed the call on.
+	statusRelayHeader = "weir-status-relay"
+	statusRelayFormat = "%d %d"
+)
+
+// addRelayedStatuses asks again for each node that did not answer, through a peer that does not suspect it. The node
+// keeps its entry in errs. Only reports may use the result, because this node still cannot call such a node.
+func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
+	relays := map[ids.NodeID]ids.NodeID{}
+	for target := range surveyed.errs {
+		for peer := range surveyed.state.ListPeers(target) {
+			status := surveyed.nodes[peer]
+			if status != nil && peer != s.cluster.NodeID() &&
+				!slices.Contains(status.SuspectedNodes, surveyed.state.NodeName(target)) {
+				relays[target] = max(relays[target], peer)
+			}
+		}
+	}
+	responses, _ := cluster.CallNodes(ctx, slices.Collect(maps.Keys(relays)), reportTimeout,
+		func(ctx context.Context, target ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
+			return s.queryStatus(withStatusRelay(ctx, target, 0), surveyed, relays[target], target)
+		})
+	surveyed.addResponses(responses)
+}
+
+func withStatusRelay(ctx context.Context, target ids.NodeID, hopCount uint) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, statusRelayHeader, fmt.Sprintf(statusRelayFormat, target, hopCount))
+}
+
+// GetNodeStatus reports this node and its replicas, or passes the call on if statusRelayHeader names another node.
+func (s *Service) GetNodeStatus(
+	ctx context.Context, request *weirv1.GetNodeStatusRequest,
+) (*weirv1.GetNodeStatusResponse, error) {
+	target, hopCount := s.cluster.NodeID(), uint(0)
+	for _, value := range metadata.ValueFromIncomingContext(ctx, statusRelayHeader) {
+		if _, err := fmt.Sscanf(value, statusRelayFormat, &target, &hopCount); err != nil {
+			return nil, cluster.ConvertError(fmt.Errorf("%w: %s is %q", catalog.ErrInvalidArgument, statusRelayHeader, value))
+		}
+	}
+	if target == s.cluster.NodeID() {
+		return s.reportNodeStatus(request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	response, err := s.callGetNodeStatus(ctx, target, request)
+	// The target may refuse new connections.
+	if hop := s.cluster.FindTunnelHop(target); err != nil && hop != 0 && hop != target && hopCount < cluster.MaxTunnelHops {
+		return s.callGetNodeStatus(withStatusRelay(ctx, target, hopCount+1), hop, request)
+	}
+	return response, err
+}
