@@ -33,6 +33,12 @@ func (a *Account) ComputeRoom(resource Resource) Room {
 	return a.pool.computeRoom(resource, a.deltaBuffer)
 }
 
+// ComputeUnusedShareBytes returns the sum of the node's shares of resource, less what all its replicas hold. The result
+// may be negative.
+func (a *Account) ComputeUnusedShareBytes(resource Resource) int64 {
+	return a.pool.budgets[resource]/shareDivisors[resource] - a.deltaBuffer.getUsedBytes(a.pool, resource)
+}
+
 func (p *Pool) computeRoom(resource Resource, deltaBuffer *DeltaBuffer) Room {
 	budgetBytes := p.budgets[resource]
 	return Room{

@@ -15,6 +15,9 @@ const maintenanceInterval = time.Second
 // versionPollInterval is how often an idle leader checks for a rise of the cluster version, which causes no input.
 const versionPollInterval = 10 * time.Second
 
+// memoryPollInterval is how often an idle leader checks whether other logs need the memory that it has borrowed.
+const memoryPollInterval = 10 * time.Second
+
 // maintenanceState is reset with each term. The zero value plans at once.
 type maintenanceState struct {
 	termStartTime, planTime time.Duration
@@ -62,6 +65,9 @@ func (r *Replica) runMaintenance(now time.Duration) {
 	}
 	if (r.hasExpiringState() && !r.canEnforceQuotas()) || r.host.GetFirstStoredOffset() > r.state.FirstOffset() {
 		m.planTime = min(m.planTime, now+versionPollInterval)
+	}
+	if r.isBorrowingProducerMemory() {
+		m.planTime = min(m.planTime, now+memoryPollInterval)
 	}
 	r.requestMarks(now)
 	r.scheduleTick(m.planTime)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -13,6 +14,9 @@ import (
 
 // minProducerQuotaBytes spares a log with a few producers any maintenance.
 const minProducerQuotaBytes = 2 << 10
+
+// borrowingThreshold divides the unused shares of producer memory among the logs that exceed their own.
+const borrowingThreshold budget.Threshold = 1.0 / 16
 
 // chargeState charges the pool for the sequencer's state.
 func (r *Replica) chargeState() {
@@ -70,16 +74,41 @@ func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload
 	return refusal{}
 }
 
-// computeProducerQuota returns the lowest share of the members' nodes. It rounds down to a power of two, so that
-// the quota seldom changes.
+// computeProducerQuota returns the memory above which the log evicts producers after sequencer.MinProducerRetention.
+// That suits the Go client, but a Kafka client needs longer for a failover, and may not survive its eviction. A log
+// with such producers therefore borrows from the shares that other logs do not use.
 func (r *Replica) computeProducerQuota() uint64 {
+	shareBytes := r.computeProducerShare()
+	if !r.state.HasRecordProducers() {
+		return shareBytes
+	}
+	freeBytes := r.account.ComputeUnusedShareBytes(credit.Producers)
+	for room := range r.iterateRooms(credit.Producers) {
+		if room != (credit.Room{}) {
+			freeBytes = min(freeBytes, room.FreeBytes)
+		}
+	}
+	return max(shareBytes, roundProducerQuota(borrowingThreshold.ComputeLimit(freeBytes)))
+}
+
+// computeProducerShare returns the quota for the lowest share of the members' nodes.
+func (r *Replica) computeProducerShare() uint64 {
 	shareBytes := int64(math.MaxInt64)
 	for room := range r.iterateRooms(credit.Producers) {
 		if room != (credit.Room{}) {
 			shareBytes = min(shareBytes, room.ShareBytes)
 		}
 	}
-	return max(uint64(1)<<(bits.Len64(uint64(shareBytes))-1), minProducerQuotaBytes)
+	return roundProducerQuota(shareBytes)
+}
+
+// roundProducerQuota rounds sizeBytes down to a power of two, so that the quota seldom changes.
+func roundProducerQuota(sizeBytes int64) uint64 {
+	return 1 << (bits.Len64(uint64(max(sizeBytes, minProducerQuotaBytes))) - 1)
+}
+
+func (r *Replica) isBorrowingProducerMemory() bool {
+	return r.state.HasRecordProducers() && uint64(r.state.ProducerBytes()) > r.computeProducerShare()
 }
 
 // answerRegistration gives a producer that needs a begin index one at once, which saves it a commit. It reports

@@ -160,6 +160,10 @@ func (p *maintenancePlanner) planProducers(quotaBytes uint64) {
 	if newest := table.recordProducers.get(table.recordProducers.newest); newest != nil && table.quotaBytes != 0 {
 		p.scheduleEntry(newest.lastTime + table.limitIdleTimeout(RecordProducerIdleTimeout))
 	}
+	// quotaBytes can follow the nodes' free memory, so a decrease waits until the log exceeds it.
+	if quotaBytes < table.quotaBytes && table.getMemoryBytes() <= quotaBytes {
+		return
+	}
 	// A log that is far below both quotas needs no entry.
 	presentBytes := cmp.Or(table.quotaBytes, MaxProducersWithoutQuota*producerMemoryBytes)
 	if quotaBytes != 0 && quotaBytes != table.quotaBytes && table.getMemoryBytes() > min(quotaBytes, presentBytes)/2 {

@@ -170,6 +170,9 @@ func (s *State) KeyCount() int { return s.keys.count + s.pendingKeys.count }
 // ProducerBytes returns the memory of the producers in this state and in the AppliedState that follows it.
 func (s *State) ProducerBytes() int64 { return int64(s.producers.getMemoryBytes()) }
 
+// HasRecordProducers reports whether the log remembers a producer with CountsRecords.
+func (s *State) HasRecordProducers() bool { return s.producers.recordProducers.count > 0 }
+
 // CursorBytes returns the memory of the cursors in this state and in the AppliedState that follows it.
 func (s *State) CursorBytes() int64 {
 	return 2 * int64(len(s.cursors)*cursorOverheadBytes+s.cursorNameBytes)
