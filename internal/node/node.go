@@ -249,6 +249,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.repairDamagedLogs)
+	n.background.Go(n.retryFailedRepairs)
 	n.background.Go(n.serveMarkRequests)
 	n.background.Go(func() { n.repeat(healthInterval, n.resizeBudgets) })
 	if len(n.config.FormerDirectories) > 0 {

@@ -24,6 +24,8 @@ const (
 	repairQueueLength = 64
 	// repairRetryDelay keeps the readers of a log that no peer can repair from occupying the disk.
 	repairRetryDelay = time.Second
+	// failedRepairInterval is the period of retryFailedRepairs.
+	failedRepairInterval = 5 * time.Second
 )
 
 // scrubReplicas verifies the stored bytes of every replica and repairs damage from peers, until the node closes.
@@ -63,7 +65,10 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 		// Only a repair gets this far, because a transfer first asks for a checkpoint.
 		return s.ExportClosed(log, from, buffer)
 	}
-	s.node.reportDamage(log, err)
+	// The retries of a peer with the same damage would otherwise cause a scrub each.
+	if err != nil && !slices.ContainsFunc(s.ListDamage(log), func(damaged store.Extent) bool { return damaged.Contains(from) }) {
+		s.node.reportDamage(log, err)
+	}
 	return chunk, err
 }
 
@@ -96,6 +101,33 @@ func (n *Node) repairDamagedLogs() {
 		case <-n.ctx.Done():
 			return
 		}
+	}
+}
+
+// retryFailedRepairs repairs known damage once a peer can supply the frames, until the node closes. Each round costs
+// one request per damaged log and peer, and successive rounds rotate through a log's damaged positions.
+func (n *Node) retryFailedRepairs() {
+	roundCount := 0
+	n.repeat(failedRepairInterval, func() {
+		roundCount++
+		for log := range n.IterateLogs {
+			if damage := n.engine.ListDamage(log); len(damage) > 0 {
+				n.retryRepair(log, damage[roundCount%len(damage)].Start)
+			}
+		}
+	})
+}
+
+func (n *Node) retryRepair(log ids.LogID, start store.Position) {
+	sources := n.listChunkSources(n.ctx, log, nil)
+	if len(sources) == 0 {
+		return
+	}
+	repairedBytes, err := n.engine.RetryRepair(log, start, sources...)
+	n.metrics.repairedBytes.Add(float64(repairedBytes))
+	// The scrub that found the damage has logged its failure.
+	if err == nil {
+		n.scrubReplica(log, iosched.Snapshot)
 	}
 }
 

@@ -21,6 +21,8 @@ type ReplicaStatus struct {
 	StoredBytes uint64
 	// StreamEndByte is the position at which the stored stream ends.
 	StreamEndByte uint64
+	// HasDamage means that retained records are corrupt, and that their repair has failed.
+	HasDamage bool
 	// Recovery is nil unless a snapshot transfer is running.
 	Recovery *RecoveryStatus
 }
@@ -51,6 +53,7 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		if applied, err := n.engine.Status(status.Log); err == nil {
 			status.StoredBytes = applied.StoredBytes
 			status.StreamEndByte = applied.EndByte
+			status.HasDamage = applied.HasDamage
 			if status.Recovery != nil {
 				status.StoredBytes += applied.UnappliedBytes
 			}

@@ -270,7 +270,9 @@ type ReplicaStatus struct {
 	// "producers" or "cursors".
 	FullBudgets []string `protobuf:"bytes,26,rep,name=full_budgets,json=fullBudgets,proto3" json:"full_budgets,omitempty"`
 	// Set on a leader that cannot commit appends now: the reason, as text.
-	StallCause    string `protobuf:"bytes,27,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	StallCause string `protobuf:"bytes,27,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	// Retained records are corrupt, and no other replica has supplied them. It covers what the node has found since its start.
+	HasDamage     bool `protobuf:"varint,28,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *ReplicaStatus) GetStallCause() string {
 		return x.StallCause
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetHasDamage() bool {
+	if x != nil {
+		return x.HasDamage
+	}
+	return false
 }
 
 // Recovery is the progress of a snapshot transfer.
@@ -4267,7 +4276,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xff\x06\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\x9e\a\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4302,7 +4311,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0fstream_end_byte\x18\x19 \x01(\x04R\rstreamEndByte\x12!\n" +
 	"\ffull_budgets\x18\x1a \x03(\tR\vfullBudgets\x12\x1f\n" +
 	"\vstall_cause\x18\x1b \x01(\tR\n" +
-	"stallCause\"\x9d\x02\n" +
+	"stallCause\x12\x1d\n" +
+	"\n" +
+	"has_damage\x18\x1c \x01(\bR\thasDamage\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

@@ -134,7 +134,7 @@ func ConvertReadError(err error) error {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "read ended early: %v", err)
 	case errors.Is(err, store.ErrCorrupt):
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the records are being repaired from another replica: %v", err)
+			"the records are damaged, and unreadable until they are repaired from another replica: %v", err)
 	case errors.Is(err, engine.ErrUnknownLog), errors.Is(err, store.ErrClosed):
 		return &NotLeaderError{}
 	default:

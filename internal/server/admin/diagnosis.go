@@ -63,6 +63,10 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 			"%s is slow: a round trip to its peers or clients takes %v, and it retransmits %d%% of its packets; check its network and CPU",
 			name, fromMilliseconds(status.RoundTripMs).Round(time.Millisecond), status.PacketLossPercent)
 	}
+	if findings.damaged.count > 0 {
+		b.addProblem(severityWarning, "damaged-records", name, findings.damaged,
+			"%s has damaged records in %d logs, and no other replica has supplied them; 'weir verify' tells where", name, findings.damaged.count)
+	}
 	if findings.suspect.count > 0 {
 		b.addProblem(severityWarning, "suspect-disk", name, findings.suspect,
 			"the data directory of %s was copied or overwritten, so %d replicas wait to be replaced or confirmed", name, findings.suspect.count)

@@ -119,6 +119,9 @@ func (v *logView) lacksSpare() bool {
 	return v.log.ReplicaCount > 1 && v.countReplicas(v.isFollowing) <= v.getQuorumSize()
 }
 
+// hasDamage reports whether a replica has records whose repair has failed.
+func (v *logView) hasDamage() bool { return v.countReplicas((*weirv1.ReplicaStatus).GetHasDamage) > 0 }
+
 // describeProblem returns why the log is unavailable or degraded, or "".
 func (v *logView) describeProblem() string {
 	if v.log.Deleting {
@@ -137,6 +140,9 @@ func (v *logView) describeProblem() string {
 		case v.leader != nil && !v.isFollowing(status):
 			details = append(details, fmt.Sprintf("the replica on %s does not follow the leader", status.Node))
 		}
+		if status.HasDamage {
+			details = append(details, fmt.Sprintf("the replica on %s has damaged records", status.Node))
+		}
 	}
 	var summary string
 	switch {
@@ -152,6 +158,8 @@ func (v *logView) describeProblem() string {
 		summary = fmt.Sprintf("%d of %d voters are replicating", v.countReplicas(v.isFollowing), v.log.ReplicaCount)
 	case v.log.Moving || len(v.log.Voters) != v.log.ReplicaCount:
 		summary = "replicas are moving"
+	case v.hasDamage():
+		summary = "a repair has failed"
 	default:
 		return ""
 	}

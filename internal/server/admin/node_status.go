@@ -101,7 +101,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
-		StallCause: string(hosted.StallCause),
+		StallCause: string(hosted.StallCause), HasDamage: hosted.HasDamage,
 	}
 	if isUncertain(&hosted.Status) {
 		status.State = stateUncertain

@@ -49,7 +49,7 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 			entry.health = logUnavailable
 		case entry.missedCount > 0:
 			entry.health = logFailing
-		case view.lacksSpare() || view.isDegraded():
+		case view.lacksSpare() || view.isDegraded() || view.hasDamage():
 			entry.health = logDegraded
 		}
 		// The small lag of a healthy log would reorder the lists at every call.

@@ -109,6 +109,8 @@ type nodeFindings struct {
 	unavailableLogCount uint32
 	// slowApply logs have a replica on the node whose apply has long been behind.
 	slowApply logList
+	// damaged logs have a replica on the node whose repair has failed.
+	damaged logList
 	// fullBudgets has, for each of credit.StateNames, the logs for which the node has little or no more memory.
 	fullBudgets [len(credit.StateNames)]logList
 }
@@ -162,7 +164,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 
 	response := b.response
 	response.UnavailableLogCount = b.diverged.count + b.unavailable.count + b.unwritable.count + b.stalled.count
-	response.DegradedLogCount = b.noSpare.count + b.degraded.count
+	response.DegradedLogCount += b.noSpare.count + b.degraded.count
 	slices.SortStableFunc(response.Recoveries, func(a, b *weirv1.Recovery) int { return cmp.Compare(b.RemainingBytes, a.RemainingBytes) })
 	response.Recoveries = response.Recoveries[:min(len(response.Recoveries), maxRecoveries)]
 	if response.UnavailableLogCount > 0 {
@@ -192,6 +194,8 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 		b.noSpare.add(view.log)
 	case view.isDegraded():
 		b.degraded.add(view.log)
+	case view.hasDamage():
+		b.response.DegradedLogCount++ // diagnoseNode adds the problem.
 	}
 	if view.log.Moving {
 		b.moving.add(view.log)
@@ -213,6 +217,9 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 		}
 		if fromMilliseconds(status.ApplyBehindMs) >= slowLogApplyDelay {
 			findings.slowApply.add(view.log)
+		}
+		if status.HasDamage {
+			findings.damaged.add(view.log)
 		}
 		switch status.State {
 		case stateSuspect:

@@ -76,7 +76,7 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 func (e *Engine) ExportClosed(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	exportErr := ErrUnknownLog
 	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
-		if exportErr != nil && v.extent.Start.Byte <= from.Byte && from.Byte < v.extent.End.Byte {
+		if exportErr != nil && v.extent.Contains(from) {
 			chunk, exportErr = v.store.Export(from, v.extent.End, buffer)
 		}
 		return nil

@@ -20,6 +20,8 @@ type Status struct {
 	UnappliedBytes uint64
 	// EndByte is the position at which the stream ends.
 	EndByte uint64
+	// HasDamage means that ListDamage returns a position.
+	HasDamage bool
 }
 
 // Status returns the log's applied state. It does not block, and returns ErrUnknownLog until Open is done.
@@ -38,6 +40,7 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
 		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
+		HasDamage: len(v.listDamage()) > 0,
 	}, nil
 }
 

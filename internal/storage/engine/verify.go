@@ -118,7 +118,35 @@ func (e *Engine) ScrubStores(
 	return run.finish(err)
 }
 
-// scrubRun is the state of one call of Scrub or ScrubStores.
+// ListDamage returns the damage that scrubs since Open have left in the retained, applied records of log id.
+// It does not block.
+func (e *Engine) ListDamage(id ids.LogID) []store.Extent {
+	var v *view
+	e.updateLog(id, func(log *appliedLog) { v = log.view.Load() })
+	if v == nil {
+		return nil
+	}
+	return v.listDamage()
+}
+
+func (v *view) listDamage() []store.Extent { return v.store.ListDamage(v.extent, v.firstOffset) }
+
+// RetryRepair repairs the damage of ListDamage that begins at start, and reads no other part of the log. It fails unless
+// the frame at start then verifies. After a success the caller scrubs the log, because that damage may have hidden more.
+func (e *Engine) RetryRepair(id ids.LogID, start store.Position, sources ...ChunkSource) (repairedBytes uint64, err error) {
+	run := scrubRun{engine: e, sources: sources}
+	return run.finish(e.readView(id, func(v *view) error {
+		if err := run.repairFromSources(v, start); err != nil {
+			return err
+		}
+		if end, err := v.store.Verify(start, v.extent.End, make([]byte, verifyBufferBytes)); end == start {
+			return err
+		}
+		return nil
+	}))
+}
+
+// scrubRun is the state of one call of Scrub, ScrubStores or RetryRepair.
 type scrubRun struct {
 	engine      *Engine
 	class       iosched.Class
@@ -164,6 +192,9 @@ func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 			expiredDamage, retainedStart = damage, next
 		} else {
 			r.recordDamage(damage)
+			if err == nil {
+				v.store.RecordDamage(store.Extent{Start: start, End: next})
+			}
 		}
 		return next, err
 	})

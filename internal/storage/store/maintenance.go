@@ -61,6 +61,9 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 	if err == nil && end.Byte == current.limit && end != current.end && end != limit {
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", current.data.path, ErrDiverged, end, current.end)
 	}
+	s.mutex.Lock()
+	s.clearDamage(from.Byte, end.Byte)
+	s.mutex.Unlock()
 	return end, s.explainError(err, current)
 }
 

@@ -18,6 +18,11 @@ type Extent struct {
 	End   Position
 }
 
+// Contains reports whether position.Byte is in [Start.Byte, End.Byte).
+func (e Extent) Contains(position Position) bool {
+	return e.Start.Byte <= position.Byte && position.Byte < e.End.Byte
+}
+
 // Store is one log's stream on one node. The lock order is maintenanceMutex, writeMutex, flushMutex, mutex.
 type Store struct {
 	directory *Directory
@@ -56,6 +61,8 @@ type Store struct {
 	readHints       []Position
 	truncationCount uint64
 	isClosed        bool
+	// damage holds the arguments of RecordDamage in stream order.
+	damage []Extent
 }
 
 // Open opens the store called name, given the extent in its latest durable checkpoint. A store without a

@@ -130,6 +130,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	active.earlierStarts.Store(nil)
 	active.writeCount++
 	s.readHints = nil
+	s.clearDamage(end.Byte, ^uint64(0))
 	s.truncationCount++
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	writtenBytes := active.buffer.start
