@@ -61,10 +61,6 @@ type snapshotStore struct {
 
 func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
 	chunk, err := s.Engine.Export(log, from, buffer)
-	if errors.Is(err, engine.ErrUnknownLog) {
-		// Only a repair gets this far, because a transfer first asks for a checkpoint.
-		return s.ExportClosed(log, from, buffer)
-	}
 	// The retries of a peer with the same damage would otherwise cause a scrub each.
 	if err != nil && !slices.ContainsFunc(s.ListDamage(log), func(damaged store.Extent) bool { return damaged.Contains(from) }) {
 		s.node.reportDamage(log, err)

@@ -20,6 +20,7 @@ type Store interface {
 	Snapshot(log ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error)
 	Status(log ids.LogID) (engine.Status, error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+	ExportUnapplied(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ImportPosition(log ids.LogID) (store.Position, error)
 	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)

@@ -22,6 +22,7 @@ type pullRequest struct {
 	// SingleChunk asks for one chunk and no checkpoint.
 	SingleChunk bool
 	Log         ids.LogID
+	// TargetIndex is that of Request. With SingleChunk, any value above 0 asks for applied frames only.
 	TargetIndex uint64
 	From        store.Position
 	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it. Only a source
@@ -31,6 +32,9 @@ type pullRequest struct {
 	ReceivedBytes uint64
 	MaxChunkBytes uint32
 }
+
+// acceptsUnappliedFrames reports whether the request is that of a repair, which checks a chunk against its own frames.
+func (r *pullRequest) acceptsUnappliedFrames() bool { return r.SingleChunk && r.TargetIndex == 0 }
 
 // selectClass returns the class of the transfer's disk I/O. Commits wait for an urgent one.
 func (r *pullRequest) selectClass() iosched.Class {

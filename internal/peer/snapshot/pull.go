@@ -127,15 +127,27 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 
 // FetchChunk returns the verified chunk of log at position from, out of the first of sources that has it.
 // If none has, it returns the earliest chunk of those whose retention has removed that position.
-// It is the fetch function of engine.Engine.Scrub, and blocks.
+// It is the fetch function of engine.Engine.Scrub, and blocks. The source need not have applied the chunk.
 func (m *Manager) FetchChunk(
 	ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position,
 ) (store.Chunk, error) {
-	failures := []error{fmt.Errorf("no source has log=%d at position=%d", log, from.Byte)}
+	return m.fetchSingleChunk(ctx, sources, pullRequest{Log: log, From: from})
+}
+
+// fetchAppliedChunk is FetchChunk for the frames that a transfer can get too.
+func (m *Manager) fetchAppliedChunk(
+	ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position,
+) (store.Chunk, error) {
+	return m.fetchSingleChunk(ctx, sources, pullRequest{Log: log, From: from, TargetIndex: 1})
+}
+
+func (m *Manager) fetchSingleChunk(ctx context.Context, sources []ids.NodeID, request pullRequest) (store.Chunk, error) {
+	request.SingleChunk = true
+	from := request.From
+	failures := []error{fmt.Errorf("no source has log=%d at position=%d", request.Log, from.Byte)}
 	var later *store.Chunk
 	for _, source := range sources {
 		var fetched store.Chunk
-		request := pullRequest{SingleChunk: true, Log: log, From: from}
 		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk, _ time.Duration) error {
 			fetched = store.Chunk{
 				Start: chunk.Start, End: chunk.End, SourceEnd: chunk.SourceEnd, Frames: bytes.Clone(chunk.Frames),

@@ -198,13 +198,14 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 }
 
 // discardReplaceableImport discards the imported bytes once source, or else another one of request, has sent an intact
-// copy of each frame. Without that copy, the next transfer could not finish either.
+// copy of each frame. Without that copy, the next transfer could not finish either. Another import does not count,
+// because its node may discard it at the same time.
 func (r *recovery) discardReplaceableImport(
 	ctx context.Context, request Request, source ids.NodeID, unusable *engine.UnusableImportError,
 ) error {
 	sources := append([]ids.NodeID{source}, request.Sources...)
 	for from := unusable.From; from.Byte < unusable.EndByte; {
-		chunk, err := r.manager.FetchChunk(ctx, request.Log, sources, from)
+		chunk, err := r.manager.fetchAppliedChunk(ctx, request.Log, sources, from)
 		if err != nil {
 			return err
 		}

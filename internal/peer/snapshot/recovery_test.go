@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -327,6 +330,60 @@ func TestFetchChunkFallsBackToNextSource(t *testing.T) {
 	require.Equal(t, expected, actual)
 	_, err = receiver.FetchChunk(t.Context(), testLog+1, sources, store.Position{})
 	require.ErrorContains(t, err, "not open")
+}
+
+// The leader's second frame is damaged. The follower and the receiver have imported it, the receiver without the first.
+func TestUnappliedFramesServeARepairButReplaceNoImport(t *testing.T) {
+	source := &damagedStore{}
+	leader := startNode(t, leaderID, nodeSetup{options: []func(*Config){func(c *Config) { source.Store, c.Store = c.Store, source }}})
+	follower, receiver := startNode(t, followerID, nodeSetup{}), startNode(t, receiverID, nodeSetup{})
+	connectNodes(leader, follower, receiver)
+	writer := newLogWriter(testLog)
+	writer.appendRecords(2, chunkBytes, leader)
+	first, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+	require.NoError(t, err)
+	second, err := leader.engine.Export(testLog, first.End, make([]byte, 0, chunkBytes))
+	require.NoError(t, err)
+	source.damagedStart.Store(&second.Start)
+	for node, chunks := range map[*testNode][]store.Chunk{follower: {first, second}, receiver: {second}} {
+		for _, chunk := range chunks {
+			_, err := node.engine.Import(t.Context(), testLog, store.Chunk{Start: chunk.Start, Frames: bytes.Clone(chunk.Frames)})
+			require.NoError(t, err)
+		}
+		fetched, err := leader.FetchChunk(t.Context(), testLog, []ids.NodeID{node.id}, second.Start)
+		require.NoError(t, err)
+		require.Equal(t, second.Frames, fetched.Frames)
+	}
+
+	receiver.requestRecovery(testLog, writer.index)
+	waitUntil(t, "an installation fails", func() bool {
+		progress, _ := receiver.Progress(testLog)
+		return strings.Contains(progress.LastError, engine.ErrIncompleteSnapshot.Error()) || receiver.getImportEnd(t) != second.End
+	})
+	require.Equal(t, second.End, receiver.getImportEnd(t))
+
+	source.damagedStart.Store(nil)
+	receiver.waitUntilRecovered(t)
+	receiver.requireCopyOf(t, leader, testLog, writer.index)
+}
+
+func (n *testNode) getImportEnd(t *testing.T) store.Position {
+	extent, err := n.engine.FindStoredExtent(testLog)
+	require.NoError(t, err)
+	return extent.End
+}
+
+// damagedStore fails each Export from damagedStart, unless that is nil.
+type damagedStore struct {
+	Store
+	damagedStart atomic.Pointer[store.Position]
+}
+
+func (s *damagedStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	if start := s.damagedStart.Load(); start != nil && *start == from {
+		return store.Chunk{}, store.ErrCorrupt
+	}
+	return s.Store.Export(log, from, buffer)
 }
 
 func TestPullEndsAtChunkLimit(t *testing.T) {

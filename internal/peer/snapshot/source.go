@@ -247,7 +247,13 @@ func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, er
 	if err := p.waitWithReplies(request.Granted()); err != nil {
 		return store.Chunk{}, err
 	}
-	return m.config.Store.Export(p.request.Log, p.position, buffer)
+	chunk, err := m.config.Store.Export(p.request.Log, p.position, buffer)
+	if len(chunk.Frames) == 0 && p.request.acceptsUnappliedFrames() {
+		if unapplied, err := m.config.Store.ExportUnapplied(p.request.Log, p.position, buffer); err == nil {
+			return unapplied, nil
+		}
+	}
+	return chunk, err
 }
 
 // waitWithReplies waits until ready is closed or the manager is.

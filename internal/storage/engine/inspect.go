@@ -72,8 +72,8 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 	return extent, err
 }
 
-// ExportClosed is Export for a log that is not open.
-func (e *Engine) ExportClosed(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+// exportClosed is Export for a log that is not open.
+func (e *Engine) exportClosed(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	exportErr := ErrUnknownLog
 	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
 		if exportErr != nil && v.extent.Contains(from) {

@@ -259,6 +259,16 @@ func TestIncompleteInheritedStoreStaysWhileItHasTheOnlyIntactCopy(t *testing.T) 
 			}
 		}
 		flipOtherCopies()
+		// The other replicas would repair themselves from the inheritor, whose copy would then not be the only one.
+		for _, node := range f.ListOthers(inheritor) {
+			damagedPath, _ := f.findSegmentValue(node, value[1:])
+			node.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OpWrite && path == damagedPath {
+					return vfs.ErrNoSpace
+				}
+				return nil
+			})
+		}
 		inheritor.Stop()
 		firstSegment, _ := f.findSegmentValue(inheritor, "shared")
 		require.NoError(t, inheritor.Disk.RemoveFile(firstSegment))
@@ -266,6 +276,9 @@ func TestIncompleteInheritedStoreStaysWhileItHasTheOnlyIntactCopy(t *testing.T) 
 		path, _ := f.findSegmentValue(inheritor, value)
 		require.NotEmpty(t, path)
 
+		for _, node := range f.ListOthers(inheritor) {
+			node.Disk.Files().SetHook(nil)
+		}
 		flipOtherCopies()
 		f.WaitUntilHealthy()
 		f.VerifyReplicas()

@@ -9,7 +9,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -48,10 +47,8 @@ func TestOnlyIntactCopyInAnUnusableImportRepairsTheOtherReplicas(t *testing.T) {
 		})
 		intactSegment, _ := f.findSegmentValue(inheritor, value)
 		require.NotEmpty(t, intactSegment, "node=%s has no intact copy of offset=%d", inheritor.Name, valueOffset)
-		knownbug.ExpectFailure(t, "durability-1", func(t require.TestingT) {
-			require.NoError(t, readErr)
-			require.Equal(t, []string{value}, listValues(response.Records))
-			require.NoError(t, virtual.Retry(f.t.Context(), repairTimeout, f.CompareReplicas))
-		})
+		require.NoError(t, readErr)
+		require.Equal(t, []string{value}, listValues(response.Records))
+		require.NoError(t, virtual.Retry(t.Context(), repairTimeout, f.CompareReplicas))
 	})
 }
