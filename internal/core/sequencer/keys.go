@@ -53,7 +53,8 @@ func (k *Key) isLive(logTime time.Duration, firstOffset uint64) bool {
 	return k.Offset >= firstOffset && !hasExpired(k.ExpirySeconds, logTime)
 }
 
-// keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened.
+// keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened or their
+// records were removed.
 type keyCutoff struct {
 	// firstOffset is the lowest offset that a live key can have.
 	firstOffset uint64
@@ -64,7 +65,7 @@ type keyCutoff struct {
 
 func (c *keyCutoff) advance(logTime time.Duration) {
 	if c.pendingSeconds != 0 && hasExpired(c.pendingSeconds, logTime) {
-		*c = keyCutoff{firstOffset: c.pendingOffset}
+		*c = keyCutoff{firstOffset: max(c.firstOffset, c.pendingOffset)}
 	}
 }
 

@@ -90,6 +90,11 @@ func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
 
 func (p *maintenancePlanner) planTrim(retention Retention, firstStoredOffset uint64) {
 	trimLimit := p.getTrimLimit()
+	if p.keys.count > 0 && trimLimit < firstStoredOffset {
+		// The lost trim had passed these keys, so their window has ended. No snapshot could supply them.
+		p.plan = Maintenance{Command: CommandExpireKeys, Operand: firstStoredOffset}
+		return
+	}
 	if offset := min(firstStoredOffset, trimLimit); offset > p.firstOffset {
 		p.planExactTrim(offset)
 		return

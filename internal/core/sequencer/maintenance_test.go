@@ -65,3 +65,17 @@ func TestLeaderTrimsExactlyToItsFirstStoredOffset(t *testing.T) {
 		require.Zero(t, l.state.PlanMaintenance(policy, l.term, l.now))
 	}
 }
+
+func TestLeaderExpiresOnlyTheKeysBeforeItsFirstStoredOffset(t *testing.T) {
+	l := createTestLog(t)
+	l.commitAppend(Header{Key: HashKey("removed")}, "value")
+	l.commitAppend(Header{Key: HashKey("stored")}, "value")
+	for _, expected := range []Command{CommandExpireKeys, CommandTrim} {
+		plan := l.state.PlanMaintenance(Policy{FirstStoredOffset: 1}, l.term, l.now)
+		require.Equal(t, expected, plan.Command)
+		l.commit(plan.EncodePayload())
+	}
+	require.EqualValues(t, 1, l.state.FirstOffset())
+	require.False(t, l.state.ContainsKey(HashKey("removed")))
+	require.True(t, l.state.ContainsKey(HashKey("stored")))
+}

@@ -32,6 +32,8 @@ const (
 	CommandShortenKeys
 	// CommandInsertMarks adds offsets at which the log can be trimmed.
 	CommandInsertMarks
+	// CommandExpireKeys ends the idempotency keys below an offset.
+	CommandExpireKeys
 	commandLimit
 )
 
@@ -40,7 +42,7 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0,
-		c == CommandInsertMarks:
+		c == CommandInsertMarks, c == CommandExpireKeys:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1

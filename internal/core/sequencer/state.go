@@ -150,6 +150,8 @@ func (s *logState) executeControl(payload *Payload) {
 		s.producers.setQuota(payload.ExpectedOffset, s.logTime)
 	case CommandShortenKeys:
 		s.shortenKeys(payload.ExpectedOffset)
+	case CommandExpireKeys:
+		s.keyCutoff.firstOffset = max(s.keyCutoff.firstOffset, min(payload.ExpectedOffset, s.end.offset))
 	case CommandInsertMarks:
 		s.insertMarks(payload.Body)
 	default:
@@ -231,6 +233,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
 		s.executeControl(&payload)
+		s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
 		return Result{Outcome: OutcomeExecuted}
 	}
 }

@@ -60,8 +60,8 @@ type checkpointJob struct {
 	durableIndex  uint64
 	importedBytes uint64
 	hasPriority   bool
-	// stalledTrimOffset is 0, or the argument of removeTrimmedSegments.
-	stalledTrimOffset uint64
+	// stalledTrim is zero, or the argument of removeTrimmedSegments.
+	stalledTrim stalledTrim
 
 	primary *store.Store
 	index   uint64
@@ -69,6 +69,8 @@ type checkpointJob struct {
 	end     store.Position
 	// checkpoint is nil if the WAL has a checkpoint of index already.
 	checkpoint *checkpoint.Checkpoint
+	// isKeyFileObsolete means that the log has a key file that checkpoint does not need.
+	isKeyFileObsolete bool
 }
 
 // checkpointer syncs the stores in batches, and then records their checkpoints in the WAL.
@@ -171,7 +173,7 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 			if log.canCheckpoint() {
 				jobs = append(jobs, &checkpointJob{
 					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes, hasPriority: log.hasPriority,
-					stalledTrimOffset: log.takeStalledTrimOffset(),
+					stalledTrim: log.takeStalledTrim(),
 				})
 				log.needsCheckpoint = false
 				log.hasPriority = false
@@ -211,8 +213,8 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 		if job.hasPriority {
 			batch.PrioritizeSyncs()
 		}
-		if job.stalledTrimOffset > 0 {
-			if err := c.removeTrimmedSegments(job.log, job.stalledTrimOffset); err != nil {
+		if job.stalledTrim.firstOffset > 0 {
+			if err := c.removeTrimmedSegments(job.log, job.stalledTrim); err != nil {
 				return err
 			}
 		}
@@ -264,6 +266,7 @@ func (j *checkpointJob) captureState() bool {
 	if j.index > j.durableIndex || j.start.Byte > j.primary.Extent().Start.Byte {
 		j.checkpoint = new(log.state.createCheckpoint())
 		j.end = log.state.extent.End
+		j.isKeyFileObsolete = j.primary.Directory().HasKeyFile(log.id) && !log.state.needsKeyFile()
 	}
 	return true
 }
@@ -309,7 +312,7 @@ func (c *checkpointer) runCommitter() {
 		}
 		for _, job := range jobs {
 			job.log.reportCheckpoint(job.index)
-			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil {
+			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil && !job.isKeyFileObsolete {
 				c.finishCheckpoint(job)
 				continue
 			}
@@ -351,10 +354,13 @@ func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, stat
 	return saved, t.options.WAL.Write(batch)
 }
 
-// removeObsoleteFiles removes trimmed segments, and a staged store that apply has overtaken.
+// removeObsoleteFiles removes trimmed segments, an obsolete key file, and a staged store that apply has overtaken.
 func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	log := job.log
 	err := job.primary.RemoveBefore(job.start)
+	if job.isKeyFileObsolete {
+		err = errors.Join(err, c.directory.RemoveKeyFile(log.id))
+	}
 	// An install that holds importMutex is waiting for this checkpoint.
 	if log.importMutex.TryLock() {
 		if log.getImportStore() == job.primary {

@@ -49,7 +49,7 @@ func (r *scrubRun) trimBefore(ctx context.Context, primary *store.Store, start s
 			return err
 		}
 		defer r.engine.RequestCheckpoint(id)
-		if !log.publishStart(primary.PlanTrim(log.view.Load().firstOffset)) {
+		if !log.publishStart(primary.PlanTrim(log.view.Load().firstOffset), 0) {
 			return ErrUnknownLog
 		}
 		return nil

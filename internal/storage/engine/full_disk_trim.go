@@ -10,6 +10,8 @@ import (
 // stalledTrim is the input of removeTrimmedSegments.
 type stalledTrim struct {
 	firstOffset, durableIndex uint64
+	// isSourceTrim allows a key file, which v0.2.0 would ignore. AnnounceSourceTrim needs ids.ClusterVersion3.
+	isSourceTrim bool
 }
 
 // AnnounceTrim reports, without blocking, a committed and locally durable trim to firstOffset that is yet to be submitted.
@@ -21,7 +23,7 @@ func (a *applier) AnnounceTrim(id ids.LogID, firstOffset uint64) {
 // It requires logTable.mutex.
 func (l *appliedLog) requestStalledTrim() {
 	l.dropStaleSourceTrim()
-	requested := stalledTrim{firstOffset: l.committedFirstOffset, durableIndex: l.durableIndex}
+	requested := stalledTrim{firstOffset: l.committedFirstOffset, durableIndex: l.durableIndex, isSourceTrim: l.sourceTrimTerm != 0}
 	if requested.firstOffset > 0 && requested != l.stalledTrim {
 		l.stalledTrim = requested
 		l.needsStalledTrim = true
@@ -29,18 +31,25 @@ func (l *appliedLog) requestStalledTrim() {
 	}
 }
 
-// takeStalledTrimOffset returns the first offset of a new request, or 0. It requires logTable.mutex.
-func (l *appliedLog) takeStalledTrimOffset() uint64 {
+// takeStalledTrim returns a new request, or the zero value. It requires logTable.mutex.
+func (l *appliedLog) takeStalledTrim() stalledTrim {
 	if !l.needsStalledTrim {
-		return 0
+		return stalledTrim{}
 	}
 	l.needsStalledTrim = false
-	return l.stalledTrim.firstOffset
+	return l.stalledTrim
 }
 
-// removeTrimmedSegments removes the segments below firstOffset that a restart from the durable checkpoint of log does not
+// resetStalledTrim lets requestStalledTrim repeat the last input. It requires logTable.mutex.
+func (l *appliedLog) resetStalledTrim() {
+	if !l.needsStalledTrim {
+		l.stalledTrim = stalledTrim{}
+	}
+}
+
+// removeTrimmedSegments removes the segments below trim.firstOffset that a restart from the durable checkpoint of log does not
 // need. It first writes that checkpoint again with a later start. It runs while log.isCheckpointing is set.
-func (c *checkpointer) removeTrimmedSegments(log *appliedLog, firstOffset uint64) error {
+func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) error {
 	durable, err := c.loadDurableState(log.id)
 	if err != nil {
 		return err
@@ -52,35 +61,52 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, firstOffset uint64
 		c.logRemovalError(log, err)
 		return nil
 	}
-	firstOffset = min(firstOffset, durable.extent.End.Offset)
+	firstKeyOffset := durable.extent.End.Offset
 	if len(keys) > 0 {
-		firstOffset = min(firstOffset, keys[0].Offset)
+		firstKeyOffset = keys[0].Offset
+	}
+	firstOffset := min(trim.firstOffset, durable.extent.End.Offset)
+	if !trim.isSourceTrim {
+		firstOffset = min(firstOffset, firstKeyOffset)
 	}
 	start := primary.PlanTrim(firstOffset)
+	if start.Byte > durable.extent.Start.Byte && start.Offset > firstKeyOffset {
+		if err := c.directory.WriteKeyFile(log.id, durable.encodeKeyFile(keys, start.Offset)); err != nil {
+			if !isOutOfResources(err) {
+				c.logRemovalError(log, err)
+			}
+			// The segments before the first key may free the space for the next attempt.
+			c.updateLog(log.id, (*appliedLog).resetStalledTrim)
+			start = primary.PlanTrim(firstKeyOffset)
+		}
+	}
 	if start.Byte <= durable.extent.Start.Byte {
 		return nil
 	}
 	durable.extent.Start = start
+	durable.advanceFirstKeyOffset(firstKeyOffset)
 	if err := c.directory.Sync(); err != nil {
 		return err
 	}
 	if _, err := c.rewriteCheckpoint(log.id, log.replica, &durable); err != nil {
 		return err
 	}
-	if log.publishStart(start) {
+	if log.publishStart(start, firstKeyOffset) {
 		c.logRemovalError(log, primary.RemoveBefore(start))
 	}
 	return nil
 }
 
-// publishStart hides the frames before start from readers. It returns false if the log was closed in the middle of a slice.
-func (l *appliedLog) publishStart(start store.Position) bool {
+// publishStart hides the frames before start from readers. No live key is below firstKeyOffset. It returns false if the
+// log was closed in the middle of a slice.
+func (l *appliedLog) publishStart(start store.Position, firstKeyOffset uint64) bool {
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
 	if l.isAhead {
 		return false
 	}
 	l.state.advanceStart(start)
+	l.state.advanceFirstKeyOffset(firstKeyOffset)
 	l.publishView(l.primary, &l.state)
 	return true
 }

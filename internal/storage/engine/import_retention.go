@@ -108,11 +108,7 @@ func (im *importer) trimPrimaryImport(ctx context.Context, log *appliedLog, firs
 		return nil
 	}
 	// The imports may have kept removeTrimmedSegments from removing the last applied segment, so it must run again.
-	defer im.updateLog(log.id, func(log *appliedLog) {
-		if !log.needsStalledTrim {
-			log.stalledTrim = stalledTrim{}
-		}
-	})
+	defer im.updateLog(log.id, (*appliedLog).resetStalledTrim)
 	if log.getImportStore() != log.primary {
 		return im.truncatePrimary(log)
 	}

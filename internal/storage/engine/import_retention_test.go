@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func measureSegmentBytes(t *testing.T, fs vfs.FS) (sizeBytes uint64) {
@@ -142,7 +141,7 @@ func TestSourceTrimRemovesRecordsWhoseKeysExpiredDuringTheOutage(t *testing.T) {
 	status, err := receiver.Status(testLog)
 	require.NoError(t, err)
 	require.Greater(t, h.sequencer.FirstOffset(), status.NextOffset)
-	knownbug.ExpectFailure(t, "audit-4", func(t require.TestingT) { require.Zero(t, status.StoredBytes) })
+	require.Zero(t, status.StoredBytes)
 }
 
 func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
@@ -154,6 +153,7 @@ func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
 		defer time.Sleep(time.Second) // The flusher ends after the close of its store.
 		defer receiver.close()
 		receiver.waitForTrim()
+		failKeyFileWrites(fs)
 		receiver.announceTrim(h, func(*SourceTrim) {}) // Live keys limit the removal.
 		expectedOffset := receiver.GetFirstStoredOffset(testLog)
 		for index := 300; index < len(h.entries); index++ {

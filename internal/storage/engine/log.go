@@ -184,6 +184,9 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		return nil, err
 	}
 	state.separateLaterKeys(log.primary)
+	if !state.needsKeyFile() {
+		e.logRemovalError(log, e.directory.RemoveKeyFile(log.id))
+	}
 	log.publishView(log.primary, state)
 	return state.loadKeys(log.primary)
 }
@@ -288,13 +291,13 @@ func (e *Engine) removeFiles(id ids.LogID) (err error) {
 	for generation := range e.directory.ListStores(id) {
 		err = errors.Join(err, e.directory.Remove(store.Name{Log: id, Generation: generation}))
 	}
-	return err
+	return errors.Join(err, e.directory.RemoveKeyFile(id))
 }
 
 // RemoveOrphans removes the files of logs that are not open, which a crash during Delete leaves behind. Call
 // it once the node has opened every replica that it should host. It blocks on disk.
 func (e *Engine) RemoveOrphans() (err error) {
-	for _, id := range e.directory.ListLogs() {
+	for _, id := range append(e.directory.ListLogs(), e.directory.ListKeyFileLogs()...) {
 		e.orphanMutex.Lock()
 		e.mutex.Lock()
 		isOrphan := e.logs[id] == nil && !e.isStopped

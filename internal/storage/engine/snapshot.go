@@ -316,7 +316,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start)))
+	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id)))
 	return nil
 }
 

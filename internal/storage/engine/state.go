@@ -19,7 +19,7 @@ const (
 
 // storeState is the content of checkpoint.Checkpoint.Store. The zero value describes an empty log.
 type storeState struct {
-	// generation and extent.Start are local to a node. The other fields are equal on all replicas.
+	// generation, extent.Start and firstKeyOffset can differ between nodes. The other fields are equal on all replicas.
 	generation uint64
 	extent     store.Extent
 	// lastKey is the newest idempotency key, and no live key has an offset below firstKeyOffset. Together
@@ -111,6 +111,13 @@ func (s *appliedState) advanceStart(start store.Position) {
 	}
 }
 
+// advanceFirstKeyOffset records that no live key is below offset.
+func (s *appliedState) advanceFirstKeyOffset(offset uint64) {
+	if s.sequencer.IsKeyLive(&s.lastKey) {
+		s.firstKeyOffset = max(s.firstKeyOffset, offset)
+	}
+}
+
 // getFirstStoredOffset returns the lowest offset that neither an applied trim nor removeTrimmedSegments has removed.
 func (s *appliedState) getFirstStoredOffset() uint64 {
 	return max(s.sequencer.FirstOffset(), s.extent.Start.Offset)
@@ -156,13 +163,13 @@ func (s *appliedState) loadKeys(source *store.Store) ([]sequencer.Key, error) {
 
 // loadKeysFrom is loadKeys without the keys below firstOffset.
 func (s *appliedState) loadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
-	firstOffset = max(firstOffset, s.firstKeyOffset, s.getFirstStoredOffset())
+	firstOffset = max(firstOffset, s.firstKeyOffset, s.sequencer.FirstOffset())
 	if !s.sequencer.IsKeyLive(&s.lastKey) {
 		return nil, nil
 	}
 	var keys []sequencer.Key
 	var decodeErr error
-	err := source.ScanAnnotations(firstOffset, s.extent.End, func(annotation []byte) bool {
+	addLiveKey := func(annotation []byte) bool {
 		var key sequencer.Key
 		key, decodeErr = sequencer.DecodeKey(annotation)
 		if decodeErr != nil || !s.sequencer.IsKeyLive(&key) {
@@ -170,7 +177,11 @@ func (s *appliedState) loadKeysFrom(source *store.Store, firstOffset uint64) ([]
 		}
 		keys = append(keys, key)
 		return true
-	})
+	}
+	err := source.ScanAnnotations(max(firstOffset, s.extent.Start.Offset), s.extent.End, addLiveKey)
+	if err == nil && firstOffset < s.extent.Start.Offset {
+		err = s.scanKeyFile(source, firstOffset, addLiveKey)
+	}
 	if err == nil {
 		err = decodeErr
 	}

@@ -72,6 +72,8 @@ type Directory struct {
 	syncErr   error
 	// formerContentMutex lets truncateFormerContent read one file at a time, although all stores open together.
 	formerContentMutex iolock.Mutex
+	// keyFileLogs has the ids.LogID of each key file.
+	keyFileLogs sync.Map
 
 	mutex sync.Mutex
 	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.
@@ -108,6 +110,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		name, start, suffix, ok := parseFileName(fileName)
 		if !ok {
 			d.spares.adopt(fileName)
+			d.adoptKeyFile(fileName)
 			continue
 		}
 		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {

@@ -23,7 +23,7 @@
 // Both kinds of index are checksummed, are synced with the next batch, and are rebuilt once from the frames if they
 // are missing or damaged. An .idx file is written only after the frames that it covers are durable, so Open trusts
 // them unread. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
-// file for a new segment of the same log to reuse it.
+// file for a new segment of the same log to reuse it. A log that receives a snapshot may also have a .keys file (key_file.go).
 //
 // # Buffering and durability
 //

@@ -109,6 +109,9 @@ func (s *Store) getActive() *segment { return s.segments[len(s.segments)-1] }
 // Name returns the store's name.
 func (s *Store) Name() Name { return s.name }
 
+// Directory returns the directory that holds the store.
+func (s *Store) Directory() *Directory { return s.directory }
+
 // Extent returns the positions between which the store has frames, durable or not.
 func (s *Store) Extent() Extent {
 	s.mutex.RLock()

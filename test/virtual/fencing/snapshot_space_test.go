@@ -2,6 +2,7 @@ package fencing
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,22 +15,27 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
+const receiverOutageTime = 10 * time.Minute
+
 // startSnapshotWithoutSpace returns a follower that cannot write segments, and all of whose records have expired on the
-// other replicas. Unless keepsLimit is set, the size limit is removed before it starts.
-func (f fixture) startSnapshotWithoutSpace(t *testing.T, keepsLimit bool) *virtual.Node {
+// other replicas. Unless keepsLimit is set, the size limit is removed before it starts. Writes also fail for the paths that
+// contain any of failingPathParts.
+func (f fixture) startSnapshotWithoutSpace(t *testing.T, keepsLimit bool, failingPathParts ...string) *virtual.Node {
 	follower := f.ListOthers(f.FindLeader(testLog))[1]
 	follower.Stop()
 	require.True(t, f.hasFirstSegment(follower))
 	f.lowerSizeLimit(testLog)
 	f.appendRepeatedly(testLog, 100, largeValueBytes/2)
-	time.Sleep(10 * time.Minute)
+	time.Sleep(receiverOutageTime)
 	if !keepsLimit {
 		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionBytes: new(uint64(0))}
 		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), request)
 		require.NoError(t, err)
 	}
 	follower.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
-		if operation == vfs.OpWrite && filepath.Ext(path) == ".seg" && !strings.Contains(path, "/wal/") {
+		isSegment := filepath.Ext(path) == ".seg" && !strings.Contains(path, "/wal/")
+		isListed := slices.ContainsFunc(failingPathParts, func(part string) bool { return strings.Contains(path, part) })
+		if operation == vfs.OpWrite && (isSegment || isListed) {
 			return vfs.ErrNoSpace
 		}
 		return nil
@@ -65,8 +71,8 @@ func TestSnapshotKeepsTheAppliedRecordsOfALogWithoutARetention(t *testing.T) {
 }
 
 // recoverFromSnapshotReceiver recovers testLog from a follower that has freed its first segment, and appends "later".
-func (f fixture) recoverFromSnapshotReceiver(t *testing.T) {
-	follower := f.startSnapshotWithoutSpace(t, true)
+func (f fixture) recoverFromSnapshotReceiver(t *testing.T, failingPathParts ...string) {
+	follower := f.startSnapshotWithoutSpace(t, true, failingPathParts...)
 	require.False(t, f.hasFirstSegment(follower))
 	f.Isolate(follower)
 	follower.LosePower()
@@ -98,14 +104,44 @@ func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
 		time.Sleep(replica.DefaultKeyWindow + checkpointTime)
 		// A pause after these appends would put a mark at secondSegmentOffset.
 		f.appendRepeatedly(testLog, secondSegmentOffset-1, 980_000)
-		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Its live key keeps the second segment.
+		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Without a key file, its live key keeps the second segment.
 		time.Sleep(checkpointTime)
-		f.recoverFromSnapshotReceiver(t)
+		f.recoverFromSnapshotReceiver(t, ".keys")
 		for _, node := range f.Nodes {
 			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
 			require.NoError(t, err)
 			require.EqualValues(t, secondSegmentOffset, page.FirstOffset)
 			require.Equal(t, []string{"keyed", "later"}, listValues(page.Records))
+		}
+	})
+}
+
+// The key of "shared" is live in the follower's checkpoint, so only its key file has it after the power loss.
+func TestSnapshotFreesExpiredRecordsWithLiveKeys(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		time.Sleep(checkpointTime)
+		follower := f.startSnapshotWithoutSpace(t, true)
+		require.False(t, f.hasFirstSegment(follower))
+		follower.LosePower()
+		follower.Disk.Files().SetHook(nil)
+		follower.Start()
+		f.WaitUntil("the replicas are equal", f.CompareReplicas)
+		require.Empty(t, f.listArchives())
+	})
+}
+
+// No snapshot could supply the key of "shared", so new replicas would otherwise wait for its window.
+func TestRecoveryFromAReplicaThatFreedRecordsWithLiveKeysExpiresThem(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		time.Sleep(checkpointTime)
+		startTime := time.Now()
+		f.recoverFromSnapshotReceiver(t)
+		require.Less(t, time.Since(startTime), receiverOutageTime+replica.DefaultKeyWindow)
+		for _, node := range f.Nodes {
+			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
+			require.NoError(t, err)
+			require.EqualValues(t, 1, page.FirstOffset)
+			require.Equal(t, []string{"later"}, listValues(page.Records))
 		}
 	})
 }
