@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 
@@ -27,6 +28,15 @@ func (s *session) repeatJoin(ctx context.Context) error {
 	return s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: response.State})
 }
 
+// checkDuplicate fails if another process runs as this node at its recorded address. The peers would prove each of the
+// two old in turn.
+func (s *session) checkDuplicate(ctx context.Context) error {
+	if err := s.member.CheckAbsent(ctx, s.Catalog().NodeByDisk(s.identity.DiskID), s.config.Address); err != nil {
+		return fmt.Errorf("only one copy of a data directory may run: %w", err)
+	}
+	return nil
+}
+
 // announceAttributes repeats the join until the catalog has this node's present zone and addresses.
 func (s *session) announceAttributes(ctx context.Context) error {
 	self := s.describeSelf()
@@ -38,6 +48,9 @@ func (s *session) announceAttributes(ctx context.Context) error {
 			return recorded != nil && !membership.IsCurrentEntry(state, recorded, &self)
 		}) != nil {
 			return nil
+		}
+		if err := s.checkDuplicate(ctx); err != nil && ctx.Err() == nil {
+			return err
 		}
 		if err := s.repeatJoin(ctx); err != nil && ctx.Err() == nil {
 			logFailure.Do(func() {

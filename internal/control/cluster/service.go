@@ -87,6 +87,7 @@ func (v *service) Identify(context.Context, *clusterv1.IdentifyRequest) (*cluste
 	return &clusterv1.IdentifyResponse{
 		ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), SuspectsNewReplicas: v.cluster.suspectsNewReplicas.Load(),
+		Address: v.cluster.config.Address,
 	}, nil
 }
 

@@ -90,6 +90,11 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	if dataLoss != nil {
 		rollback.Evidence = dataLoss
 		s.witnessedPosition = dataLoss.WitnessedPosition
+		// The peer may have witnessed a copy that runs at a newer address. Without an answer, announceAttributes finds it.
+		s.trySyncCatalog(ctx)
+	}
+	if err := s.checkDuplicate(ctx); err != nil {
+		return err
 	}
 	if rollback.Evidence != nil {
 		c.suspectsNewReplicas.Store(true)

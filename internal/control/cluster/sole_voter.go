@@ -63,8 +63,13 @@ func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
 	if err == nil && !s.Catalog().Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
 		return true
 	}
+	return s.trySyncCatalog(ctx)
+}
+
+// trySyncCatalog reports whether SyncCatalog succeeds within two attempts.
+func (s *session) trySyncCatalog(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*catalogsync.AttemptTimeout)
 	defer cancel()
-	_, err = s.SyncCatalog(ctx)
+	_, err := s.SyncCatalog(ctx)
 	return err == nil
 }

@@ -163,8 +163,12 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 
 // CheckAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
 func (m *Member) CheckAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
-	if recorded != nil && recorded.Address != joinerAddress &&
-		m.IdentifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
+	if recorded == nil || recorded.Address == joinerAddress {
+		return ctx.Err()
+	}
+	// The recorded address may be another name of joinerAddress.
+	if other := m.IdentifyNode(ctx, recorded.Address); other.GetDiskId() == recorded.DiskID &&
+		other.GetAddress() != joinerAddress {
 		return fmt.Errorf("node name %q %w: a running node at %s has it",
 			recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
 	}

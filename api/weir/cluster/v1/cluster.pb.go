@@ -188,8 +188,10 @@ type IdentifyResponse struct {
 	// Whether a replica that is placed on the node now would be suspect: its directory may be an old copy, and the
 	// catalog's leader has yet to confirm its replicas.
 	SuspectsNewReplicas bool `protobuf:"varint,6,opt,name=suspects_new_replicas,json=suspectsNewReplicas,proto3" json:"suspects_new_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The gRPC address that the node advertises, or empty before v0.3.0.
+	Address       string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -262,6 +264,13 @@ func (x *IdentifyResponse) GetSuspectsNewReplicas() bool {
 		return x.SuspectsNewReplicas
 	}
 	return false
+}
+
+func (x *IdentifyResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type JoinRequest struct {
@@ -2487,7 +2496,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12catalog_history_id\x18\x03 \x01(\x04R\x10catalogHistoryId\"\x11\n" +
-	"\x0fIdentifyRequest\"\xdb\x01\n" +
+	"\x0fIdentifyRequest\"\xf5\x01\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2495,7 +2504,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\tR\x06diskId\x12.\n" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x122\n" +
-	"\x15suspects_new_replicas\x18\x06 \x01(\bR\x13suspectsNewReplicas\"\xaf\x03\n" +
+	"\x15suspects_new_replicas\x18\x06 \x01(\bR\x13suspectsNewReplicas\x12\x18\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\"\xaf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
