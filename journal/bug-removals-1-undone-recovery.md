@@ -1,4 +1,4 @@
-# removals-1, removals-2: the survivor of an undone recovery served its records (partly open)
+# removals-1, removals-2: the survivor of an undone recovery served its records
 
 **Found by** the independent test of the fix of [restores-3](bug-restores-3-repeated-ids.md). Both bugs were older than that fix.
 
@@ -11,9 +11,10 @@
 
 **Fix.** A replica is archived whenever the replaced history has a recovery of its log that the present one lacks.
 
-**Cost.** If that was the log's last replica, the log must be deleted with `--force`, and its records published again from the archive.
+That rule needed the node's copy of the replaced catalog, so the loss remained without its `catalog` files. The survivor's WAL now has the generation
+of its last recovery too; see [removals-5](bug-removals-5-later-directory.md). Its term cannot replace that mark, because cluster version 1 records no
+recovery, so every replica of such a log would be archived.
 
-**Open.** The rule needs the node's copy of the replaced catalog, so the loss remains without its `catalog` files. Comparing the replica's term with the
-log's recoveries was not tried. `TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog` is expected to fail.
+**Cost.** A log's last replica [waits for a recovery](bug-survivors-2-lagging-catalog.md). A recovery under v0.2.0 left no mark, and still needs the `catalog` files.
 
-**Tests.** `TestSurvivorOfAnUndoneRecoveryIsArchived`, `TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived`.
+**Tests.** `TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog`, `TestSurvivorOfAnUndoneRecoveryIsArchived`, `TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived`.

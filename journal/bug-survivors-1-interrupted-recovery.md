@@ -11,12 +11,10 @@ the history in which its recovery commits, not the later ones.
 **Failed attempt.** Counting only the recoveries in histories that the node had missed brought removals-5 back for a log that was recovered before the catalog:
 a later directory's acknowledged record ended in no archive.
 
-**Fix.** The replica stays if the recovery precedes those histories, and the log has one replica although it is configured for more. An interrupted recovery
-leaves that state, and the log has no other replica that could overwrite this one.
+A second rule kept a log's only replica if the log was configured for more. That also kept another directory, and archived the true survivor of a log with
+one replica, or after clock skew.
 
-**Cost.** Another directory that returns before the log's repair looks the same. It stays too, as it does without a recovery of the catalog.
-The true survivor is still archived if its log is configured for one replica and it is not suspect, or if clock skew gives the log's recovery a higher
-nonce than the catalog's later one.
+**Fix.** The survivor saves the recovery's nonce before it commits; see [removals-5](bug-removals-5-later-directory.md). Nothing is inferred any more.
 
 **Tests.** `TestInterruptedRecoveryIsRepeatableAfterARecoveryOfTheCatalog`, and `TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryOfTheCatalog` for the
 failed attempt.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -27,6 +28,8 @@ type ReplicaDigest struct {
 	Replica ids.ReplicaID
 	// IsDiverged means that the replica has stopped because its log has two histories.
 	IsDiverged bool
+	// TermGeneration is computeTermGeneration, or 0 from a node before v0.3.0.
+	TermGeneration uint32
 }
 
 func decodeDivergenceMarks(values map[string][]byte) map[ids.LogID]ids.ReplicaID {
@@ -63,14 +66,28 @@ func (n *Node) ListDigests(logs ...ids.LogID) map[ids.NodeID][]ReplicaDigest {
 
 func (n *Node) getDigest(status *ReplicaStatus) (ReplicaDigest, error) {
 	digest, err := n.engine.GetDigest(status.Log)
-	return ReplicaDigest{Digest: digest, Log: status.Log, Replica: status.ID, IsDiverged: status.Diverged}, err
+	return ReplicaDigest{
+		Digest: digest, Log: status.Log, Replica: status.ID, IsDiverged: status.Diverged,
+		TermGeneration: computeTermGeneration(status.Term),
+	}, err
+}
+
+// computeTermGeneration returns 1 more than the number of forced recoveries before term.
+func computeTermGeneration(term uint64) uint32 {
+	forceCount, _ := raft.SplitCompactTerm(raft.CompactTerm(term))
+	return forceCount + 1
+}
+
+// isComparable reports whether d must have the history of the replica with status. After a forced recovery, the former
+// members and any other copy of the survivor have another history by design.
+func (d ReplicaDigest) isComparable(status replica.Status) bool {
+	return slices.Contains(status.Configuration.Members(), d.Replica) &&
+		(d.TermGeneration == 0 || d.TermGeneration == computeTermGeneration(status.Term))
 }
 
 // CompareDigests checks the digests of another node against the local replicas, and durably stops each replica whose log
 // has diverged. It returns the logs whose digest is part of the local history, and the local digests of the others.
-//
-// It ignores a replica outside the local configuration, because after a forced recovery the former members have another
-// history by design.
+// It ignores a digest without isComparable.
 func (n *Node) CompareDigests(digests []ReplicaDigest) (matchingLogs []ids.LogID, localDigests []ReplicaDigest) {
 	if len(digests) == 0 {
 		return nil, nil
@@ -85,7 +102,7 @@ func (n *Node) CompareDigests(digests []ReplicaDigest) (matchingLogs []ids.LogID
 	defer cancel()
 	for _, status := range n.ReplicaStatuses(logs...) {
 		other := digestsByLog[status.Log]
-		if !slices.Contains(status.Configuration.Members(), other.Replica) {
+		if !other.isComparable(status.Status) {
 			continue
 		}
 		err := n.engine.CheckDigest(ctx, status.Log, other.Digest)
@@ -114,7 +131,7 @@ func (n *Node) stopDivergedReplica(other ReplicaDigest, cause error) {
 	// A replica that no longer runs needs no stop.
 	_ = n.ModifyReplica(other.Log, func(r *replica.Replica) {
 		// A forced recovery may have removed the other replica during the comparison.
-		if slices.Contains(r.Status().Configuration.Members(), other.Replica) {
+		if other.isComparable(r.Status()) {
 			n.config.Logger.Error("the replicas of a log have diverged; it is stopped until 'weir log recover'",
 				"log", other.Log, "other_replica", other.Replica, "error", cause)
 			r.MarkDiverged()
@@ -130,14 +147,39 @@ func (n *Node) saveDivergenceMark(log ids.LogID) {
 	for _, status := range n.ReplicaStatuses(log) {
 		if !status.Diverged {
 			n.removeDivergenceMark(log)
-		} else if n.divergenceMarks[log] != status.ID {
-			n.removeDivergenceMark(log)
-			batch := wal.NewBatch()
-			batch.SetValue(fmt.Sprintf(divergenceKeyFormat, uint64(log), uint64(status.ID)), nil)
-			_ = n.wal.Write(batch)
-			n.divergenceMarks[log] = status.ID
+		} else {
+			n.writeDivergenceMark(log, status.ID)
 		}
 	}
+}
+
+// MarkDiverged durably stops the hosted replicas of logs until their next forced recovery, even if they have yet to start.
+func (n *Node) MarkDiverged(logs []ids.LogID) {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	for _, log := range logs {
+		id := n.findHostedID(log)
+		if n.divergenceMarks[log] == id {
+			continue
+		}
+		n.config.Logger.Error("a forced recovery separates a log from its only replica; it is stopped until 'weir log recover'",
+			"log", log, "replica", id)
+		// A replica that does not run starts with the mark.
+		_ = n.ModifyReplica(log, (*replica.Replica).MarkDiverged)
+		n.writeDivergenceMark(log, id)
+	}
+}
+
+// writeDivergenceMark requires lifecycleMutex. A failed write stops the node.
+func (n *Node) writeDivergenceMark(log ids.LogID, id ids.ReplicaID) {
+	if n.divergenceMarks[log] == id {
+		return
+	}
+	n.removeDivergenceMark(log)
+	batch := wal.NewBatch()
+	batch.SetValue(fmt.Sprintf(divergenceKeyFormat, uint64(log), uint64(id)), nil)
+	_ = n.wal.Write(batch)
+	n.divergenceMarks[log] = id
 }
 
 // removeDivergenceMark requires lifecycleMutex.

@@ -91,7 +91,7 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
 // It fails if the log would continue before minOffset, because consumers would not learn of the reused offsets.
 func (n *Node) ForceSoleVoter(
-	ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, minOffset uint64,
+	ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, minOffset, minGeneration uint64,
 ) error {
 	if err := n.restartDamagedReplica(log); err != nil {
 		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
@@ -112,7 +112,7 @@ func (n *Node) ForceSoleVoter(
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
 	err = n.ModifyReplica(log, func(r *replica.Replica) {
-		r.ForceSoleVoter()
+		r.ForceSoleVoter(minGeneration)
 	})
 	n.saveDivergenceMark(log)
 	if err == nil {

@@ -75,6 +75,8 @@ type Node struct {
 	// recoveredCatalogPosition is constant after Open.
 	recoveredCatalogPosition CatalogPosition
 	deletionMarks            atomic.Pointer[map[ids.LogID]ids.ReplicaID]
+	// recoveryMarks maps the key of a WAL value to its RecoveryMark. Changes require lifecycleMutex.
+	recoveryMarks sync.Map
 
 	damagedLogs  chan ids.LogID
 	markRequests chan ids.LogID
@@ -175,6 +177,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	n.recovered = recovered.Logs
 	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
 	n.recoveredCatalogPosition = decodeCatalogPosition(recovered)
+	n.loadRecoveryMarks(recovered.Values)
 	n.loadDeletionMarks(recovered.Values[deletionMarksKey])
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())

@@ -49,6 +49,16 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 // ConfirmReplicas, once each replica has taken part in a unanimous election or has been deleted.
 func (n *Node) IsRollbackPossible() bool { return n.isRollbackPossible.Load() }
 
+// IsReplicaSuspect reports whether the hosted replica of log runs, or will start, as a possible old copy.
+func (n *Node) IsReplicaSuspect(log ids.LogID) bool {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	if statuses := n.ReplicaStatuses(log); len(statuses) > 0 {
+		return statuses[0].IsRollbackPossible
+	}
+	return n.IsRollbackPossible() && n.confirmedReplicas[log] != n.findHostedID(log)
+}
+
 // ConfirmReplicas states that CreateReplicas has been given every replica that was placed on the node before
 // its start. An old copy of the directory does not know them all.
 func (n *Node) ConfirmReplicas() {

@@ -173,6 +173,7 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	case err := <-deleted:
 		if err == nil {
 			n.removeDivergenceMark(log)
+			n.removeRecoveryMark(log, id)
 		}
 		return err
 	case <-n.ctx.Done():

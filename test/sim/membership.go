@@ -187,7 +187,7 @@ func (s *simulation) forceSoleVoter(log *logState) {
 	s.record("forced recovery", survivor.id)
 	log.target = []ids.ReplicaID{survivor.id}
 	log.deleteRemovedMembers()
-	survivor.host.replica.ForceSoleVoter()
+	survivor.host.replica.ForceSoleVoter(0)
 	survivor.host.flush()
 	s.addTargetVoter(log)
 	s.addTargetVoter(log)

@@ -35,6 +35,7 @@ type matchedDigests map[ids.LogID]node.ReplicaDigest
 func (s *session) compareReplicas(ctx context.Context) error {
 	var matchedByPeer map[ids.NodeID]matchedDigests
 	for timer.Wait(ctx, comparisonInterval) {
+		s.collectSupersededReplicas()
 		digestsByPeer := s.node.ListDigests()
 		previous := matchedByPeer
 		// A peer that does not answer gets all digests in the next round.
@@ -44,6 +45,28 @@ func (s *session) compareReplicas(ctx context.Context) error {
 			})
 	}
 	return nil
+}
+
+// collectSupersededReplicas passes the replicas with a SupersedingLeader to the reconciler.
+func (s *session) collectSupersededReplicas() {
+	statuses := map[ids.LogID]node.ReplicaStatus{}
+	for _, status := range s.node.ReplicaStatuses() {
+		if status.SupersedingLeader != 0 {
+			statuses[status.Log] = status
+		}
+	}
+	s.supersededStatuses.Store(&statuses)
+	if len(statuses) > 0 {
+		s.catalog.Changed.Broadcast()
+	}
+}
+
+// findSupersedingLeader implements reconciler.Config.FindSupersedingLeader.
+func (s *session) findSupersedingLeader(log ids.LogID, replica ids.ReplicaID) ids.ReplicaID {
+	if statuses := s.supersededStatuses.Load(); statuses != nil && (*statuses)[log].ID == replica {
+		return (*statuses)[log].SupersedingLeader
+	}
+	return 0
 }
 
 // compareWithPeer compares the logs of those of digests that are not in previous, and returns all digests that match.
@@ -124,6 +147,7 @@ func encodeDigests(digests []node.ReplicaDigest) []*clusterv1.ReplicaDigest {
 			LogId: uint64(digest.Log), ReplicaId: uint64(digest.Replica), Diverged: digest.IsDiverged,
 			AppliedIndex: digest.AppliedIndex, NextOffset: digest.NextOffset, Hash: digest.Hash,
 			StateHash: digest.StateHash, SampleIndex: digest.Sample.Index, SampleHash: digest.Sample.Hash,
+			TermGeneration: digest.TermGeneration,
 		}
 	}
 	return messages
@@ -134,6 +158,7 @@ func decodeDigests(messages []*clusterv1.ReplicaDigest) []node.ReplicaDigest {
 	for i, message := range messages {
 		digests[i] = node.ReplicaDigest{
 			Log: ids.LogID(message.LogId), Replica: ids.ReplicaID(message.ReplicaId), IsDiverged: message.Diverged,
+			TermGeneration: message.TermGeneration,
 			Digest: engine.Digest{
 				AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash,
 				StateHash: message.StateHash,

@@ -160,11 +160,16 @@ func (c *Cluster) dropOtherReplicas(
 ) error {
 	id := recovery.Survivor.Node()
 	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
-		// A node that learns of a history together with a recovery in it takes its replica for another copy of the survivor.
+		// The node must have compared its replica with this history, because that may stop or archive it.
 		history := catalog.Position{HistoryID: state.HistoryID()}
 		if history.HistoryID != 0 && !c.WaitForNodes(ctx, []ids.NodeID{id}, history, 0, catalogsync.CatalogTimeout)[id] {
 			return catalog.Delta{}, fmt.Errorf("%w: node %s has not saved the recovered catalog; repeat the command",
 				ErrUnavailable, state.NodeName(id))
+		}
+		recovery.Nonce = state.GenerateRecoveryNonce()
+		if err := c.prepareRecovery(ctx, log, recovery); err != nil {
+			return catalog.Delta{}, fmt.Errorf("%w: node %s has not prepared the recovery; repeat the command: %s",
+				ErrUnavailable, state.NodeName(id), status.Convert(err).Message())
 		}
 		if err := recheck(state); err != nil {
 			return catalog.Delta{}, err
@@ -172,7 +177,6 @@ func (c *Cluster) dropOtherReplicas(
 		if state.IsReplicaRemoved(log, recovery.Survivor) {
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
-		recovery.Nonce = state.GenerateRecoveryNonce()
 		recovered := state.Log(log).RecordRecovery(recovery)
 		// Lost nodes keep the cluster version from rising, so a recovery must not depend on it.
 		if state.ClusterVersion() < ids.ClusterVersion2 {
@@ -187,6 +191,32 @@ func (c *Cluster) dropOtherReplicas(
 		return fmt.Errorf("%w: node %s has not confirmed the recovery; repeat it", ErrUnavailable, state.NodeName(id))
 	}
 	return nil
+}
+
+// prepareRecovery leaves the nonce of recovery in the directory of its survivor; see node.RecoveryMark.
+func (c *Cluster) prepareRecovery(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
+	if recovery.Nonce == 0 {
+		return nil
+	}
+	id := recovery.Survivor.Node()
+	_, errs := callClusterService(ctx, c, []ids.NodeID{id}, catalogsync.CatalogTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.PrepareRecoveryResponse, error) {
+			return client.PrepareRecovery(ctx, &clusterv1.PrepareRecoveryRequest{
+				Recipient: client.Recipient, LogId: uint64(log), ReplicaId: uint64(recovery.Survivor), Nonce: recovery.Nonce,
+			})
+		})
+	return errs[id]
+}
+
+// adoptLastRecovery records that the local replica follows the last recovery of the user log entry. It fails if that
+// recovery has chosen another directory.
+func (s *session) adoptLastRecovery(entry *catalog.Log) error {
+	recovery := entry.Recoveries[len(entry.Recoveries)-1]
+	if recovery.Nonce != 0 && !slices.Contains(s.node.FindRecoveryMark(entry.ID, recovery.Survivor).Nonces, recovery.Nonce) {
+		return fmt.Errorf("%w: the recovery of log %q was planned for another data directory; repeat the command",
+			catalog.ErrPrecondition, entry.Name)
+	}
+	return s.node.SaveRecoveryGeneration(entry.ID, recovery.Survivor, entry.ComputeRecoveryGeneration())
 }
 
 // checkForceRequest refuses a request that arrives after its log has continued.
@@ -223,13 +253,17 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
 		log)
-	var minOffset uint64
+	var minOffset, minGeneration uint64
 	if log == ids.CatalogLog {
 		s.replacedHistoryID.Store(new(s.Catalog().HistoryID()))
 	} else if len(entry.Recoveries) > 0 {
 		minOffset = entry.Recoveries[len(entry.Recoveries)-1].Offset
+		minGeneration = uint64(len(entry.Recoveries))
+		if err := s.adoptLastRecovery(entry); err != nil {
+			return err
+		}
 	}
-	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, minOffset)
+	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, minOffset, minGeneration)
 	if log != ids.CatalogLog {
 		return err
 	}

@@ -254,6 +254,17 @@ func (v *service) TransferLeaders(
 	return &clusterv1.TransferLeadersResponse{}, nil
 }
 
+func (v *service) PrepareRecovery(
+	_ context.Context, request *clusterv1.PrepareRecoveryRequest,
+) (*clusterv1.PrepareRecoveryResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	err = s.node.SaveRecoveryNonce(ids.LogID(request.LogId), ids.ReplicaID(request.ReplicaId), request.Nonce)
+	return &clusterv1.PrepareRecoveryResponse{}, ConvertError(err)
+}
+
 func (v *service) ForceSoleVoter(
 	ctx context.Context, request *clusterv1.ForceSoleVoterRequest,
 ) (*clusterv1.ForceSoleVoterResponse, error) {

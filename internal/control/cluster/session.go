@@ -47,6 +47,8 @@ type session struct {
 	startCatalog atomic.Pointer[catalog.State]
 	// replacedHistoryID is the history that the last forced recovery of the catalog in this session is to end, or nil.
 	replacedHistoryID atomic.Pointer[uint64]
+	// supersededStatuses has the last statuses with a SupersedingLeader, or is nil.
+	supersededStatuses atomic.Pointer[map[ids.LogID]node.ReplicaStatus]
 	// hasCaughtUp means that the cache has had every change from before the session.
 	hasCaughtUp atomic.Bool
 	// polledAt is when the node last found its catalog current.
@@ -255,6 +257,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		FindLeaders: func(ctx context.Context, logs []*catalog.Log) map[ids.LogID]node.Leadership {
 			return s.FindLeaders(ctx, s.node, logs, nil)
 		},
+		FindSupersedingLeader: s.findSupersedingLeader,
 		OnReconciled: func(saved, newest *catalog.State) {
 			s.retentionCatalog.Store(newest)
 			s.reconciled.Store(saved)

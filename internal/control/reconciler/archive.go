@@ -3,6 +3,7 @@ package reconciler
 // This file decides which replicas a node archives instead of deleting them.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -19,8 +20,8 @@ import (
 func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) {
 	var origins []archive.Origin
 	remaining := map[ids.LogID]ids.ReplicaID{}
-	// The WAL tells the history of the replicas even if the durable copy of the catalog was lost.
-	hasOtherHistory := r.isHistoryReplaced(state) || (r.replicaHistoryID != state.HistoryID() && !r.IsOutdated(state))
+	var divergedLogs []ids.LogID
+	hasOtherHistory := r.hasOtherHistory(state)
 	for log, replica := range r.Node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
 		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
@@ -31,12 +32,22 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 		} else if hasOtherHistory {
 			origin.SharedOffset = r.limitSharedOffset(state, origin)
 		}
+		separated, mustStop := r.checkRecoveries(state, log, replica)
+		if mustStop {
+			divergedLogs = append(divergedLogs, log)
+		}
+		if origin == nil {
+			origin = cmp.Or(separated, r.findMoveBeforeRecovery(state, log, replica))
+		} else if separated != nil && r.hasMissedRecovery(state, state.Log(log), replica) {
+			origin.SharedOffset = 0
+		}
 		if origin != nil {
 			origins = append(origins, *origin)
 		} else {
 			remaining[log] = replica
 		}
 	}
+	r.Node.MarkDiverged(divergedLogs)
 	// A replaced node ID is given up together with its WAL, so that decision cannot be deferred.
 	r.isMoveDeferred = r.IsUnconfirmed(state) && r.CheckReplacement(state) == nil
 	origins = r.adjustSuspectOrigins(ctx, state, origins)
@@ -61,6 +72,12 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 // updateArchivePending sets IsArchivePending, given the number of replicas that are still to be archived.
 func (r *reconciler) updateArchivePending(replicaCount int) {
 	r.IsArchivePending.Store(replicaCount > 0 || r.isMoveDeferred || (len(r.Identity.FormerDisks) > 0 && !r.hasRemovedOrphans))
+}
+
+// hasOtherHistory reports whether the hosted replicas belong to another history of the catalog than state. The WAL tells
+// that even if the durable copy of the catalog was lost.
+func (r *reconciler) hasOtherHistory(state *catalog.State) bool {
+	return r.isHistoryReplaced(state) || (r.replicaHistoryID != state.HistoryID() && !r.IsOutdated(state))
 }
 
 // isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.
@@ -150,7 +167,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 // prove a deletion or a finished move, because the history of state may never have known it.
 func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
 	log := state.Log(id)
-	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.isOtherSurvivor(state, log, replica) {
+	if log != nil && log.ReplicaOn(replica.Node()) == replica {
 		return nil
 	}
 	origin := &archive.Origin{
@@ -168,36 +185,6 @@ func (r *reconciler) findReplacedLog(state *catalog.State, id ids.LogID) *catalo
 		return nil
 	}
 	return r.saved.Log(id)
-}
-
-// isOtherSurvivor reports whether a recovery that only one of the two histories has separates the hosted replica from
-// log. A survivor keeps its replica ID, so both list it.
-func (r *reconciler) isOtherSurvivor(state *catalog.State, log *catalog.Log, replica ids.ReplicaID) bool {
-	former := r.findReplacedLog(state, log.ID)
-	if former == nil {
-		return false
-	}
-	missed, undone := log.SplitRecoveries(former)
-	if len(undone) > 0 {
-		return true
-	}
-	isSoleReplica := len(log.Voters)+len(log.Retiring) == 1
-	// A restored sole replica meets no other. It waits for a further recovery, which accounts for those that it missed.
-	if isSoleReplica && r.isSuspect(log.ID) {
-		return false
-	}
-	missedHistories, _ := state.Log(ids.CatalogLog).SplitRecoveries(r.saved.Log(ids.CatalogLog))
-	return slices.ContainsFunc(missed, func(recovery catalog.Recovery) bool {
-		if log.ID == ids.CatalogLog {
-			term, found := r.Node.FindHostedTerm(log.ID)
-			return recovery.Survivor == replica && found && term < recovery.Term
-		}
-		// From cluster version 3 on, the true survivor has saved the history in which its recovery commits. If it has not
-		// saved the recovery too, that was interrupted, and log has had no leader to replace the dropped replicas.
-		isInMissedHistory := len(missedHistories) > 0 && recovery.Nonce > missedHistories[0].Nonce
-		mayBeInterrupted := !isInMissedHistory && isSoleReplica && log.ReplicaCount > 1
-		return recovery.Survivor == replica && recovery.Nonce != 0 && !mayBeInterrupted
-	})
 }
 
 // limitSharedOffset returns the SharedOffset for origin, a replica of the replaced history. The recoveries of that history

@@ -32,6 +32,8 @@ type Config struct {
 	WasListedAtStart  func(ids.LogID, ids.ReplicaID) bool
 	ListPeers         func(*catalog.State) map[ids.NodeID]string
 	FindLeaders       func(context.Context, []*catalog.Log) map[ids.LogID]node.Leadership
+	// FindSupersedingLeader returns the last known replica.Status.SupersedingLeader of a hosted replica.
+	FindSupersedingLeader func(ids.LogID, ids.ReplicaID) ids.ReplicaID
 	// IsArchivePending is set while a store awaits its archive, or the decision on one. It is cleared after the archive is listed.
 	IsArchivePending *atomic.Bool
 	// OnReconciled takes each durable catalog that the node's replicas reflect. Their settings are the result of

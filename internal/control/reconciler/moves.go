@@ -88,19 +88,22 @@ func (r *reconciler) adjustSuspectOrigins(ctx context.Context, state *catalog.St
 	for _, log := range logs {
 		origins[indexes[log.ID]].SharedOffset = 0
 		isKept[log.ID] = r.hasOnlyMissedRecoveries(state, origins[indexes[log.ID]])
+		if isKept[log.ID] {
+			r.keptGenerations[log.ID] = log.ComputeRecoveryGeneration()
+		}
 	}
 	return slices.DeleteFunc(origins, func(origin archive.Origin) bool { return isKept[origin.Log] })
 }
 
-// hasOnlyMissedRecoveries reports whether state lists the replica of origin, and has every recovery of its log that the
-// replaced history had.
+// hasOnlyMissedRecoveries reports whether state lists the suspect replica of origin, and has every recovery that it
+// follows, and no leader has superseded it.
 func (r *reconciler) hasOnlyMissedRecoveries(state *catalog.State, origin archive.Origin) bool {
-	log, former := state.Log(origin.Log), r.findReplacedLog(state, origin.Log)
-	if log == nil || former == nil || log.Deleting || log.ReplicaOn(origin.Replica.Node()) != origin.Replica {
+	log := state.Log(origin.Log)
+	if log == nil || log.Deleting || log.ReplicaOn(origin.Replica.Node()) != origin.Replica {
 		return false
 	}
-	_, undone := log.SplitRecoveries(former)
-	return len(undone) == 0
+	return r.Node.IsReplicaSuspect(log.ID) && !r.hasUndoneRecovery(state, log, origin.Replica) &&
+		!r.isSuperseded(log, origin.Replica)
 }
 
 // removeIntactLogs returns logs without those that have a leader, and the expected recovery generation.

@@ -48,6 +48,8 @@ type reconciler struct {
 	inheritedHistoryIDs map[ids.LogID]uint64
 	// archiveErrors has the logs whose records could not be archived yet. Their files must not be reused or removed.
 	archiveErrors map[ids.LogID]error
+	// keptGenerations has the recovery generation of each log that had no leader when a restored copy of its survivor returned.
+	keptGenerations map[ids.LogID]uint32
 	// initial is the durable copy at the start of Run, or nil.
 	initial *catalog.State
 	// hasSeenMissedChanges means that archiveReplicas has had a state for which HasCaughtUp held.
@@ -66,7 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	position := catalog.Position(config.Node.RecoveredCatalogPosition())
 	r := &reconciler{
 		Config: config, started: map[ids.LogID]startedReplica{}, inheritedHistoryIDs: map[ids.LogID]uint64{},
-		recordedPosition: position, replicaHistoryID: position.HistoryID,
+		recordedPosition: position, replicaHistoryID: position.HistoryID, keptGenerations: map[ids.LogID]uint32{},
 	}
 	// A node whose disk is full must still start the replicas that its durable copy has.
 	if saved, err := r.DurableCopy.Load(); err == nil {

@@ -154,7 +154,7 @@ func TestSoleVoterThatMayHaveLostAnEntryWaitsUntilItIsForced(t *testing.T) {
 			c.replicas[1].propose(1)
 			loseEntry(c.replicas[1])
 			require.Zero(t, c.runElection(1))
-			c.replicas[1].ForceSoleVoter(c.now)
+			c.replicas[1].ForceSoleVoter(c.now, 0)
 			require.Equal(t, 1, c.runElection(1))
 			require.Zero(t, c.replicas[1].VoteFloor())
 		})

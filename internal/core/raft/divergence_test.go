@@ -35,12 +35,12 @@ func TestDivergedReplicaTakesNoPartUntilItIsForced(t *testing.T) {
 	c.settle()
 	require.Zero(t, c.replicas[2].Leader())
 	require.Zero(t, c.runElection(1, 2))
-	c.replicas[1].ForceSoleVoter(c.now)
+	c.replicas[1].ForceSoleVoter(c.now, 0)
 	require.Equal(t, 1, c.runElection(1))
 
 	c.replicas[1].MarkDiverged()
 	require.Zero(t, c.runElection(1))
-	c.replicas[1].ForceSoleVoter(c.now)
+	c.replicas[1].ForceSoleVoter(c.now, 0)
 	require.Equal(t, 1, c.runElection(1))
 }
 

@@ -40,6 +40,8 @@ type Raft struct {
 	// divergence is nil unless isDiverged.
 	isDiverged bool
 	divergence *Divergence
+	// supersedingLeader is the result of SupersedingLeader.
+	supersedingLeader ids.ReplicaID
 	// otherReplicas is the argument of SetOtherReplicas.
 	otherReplicas []ids.ReplicaID
 	// listedLeader is following.leader at the last change that TakeChangedPeers reported.
@@ -115,7 +117,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 // Step processes one message. It retains the payloads of m.Entries, but not m or the slice.
 func (r *Raft) Step(now time.Duration, m *Message) {
 	r.now = now
-	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) || r.isDiverged {
+	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.dropForeignMessage(m) || r.isDiverged {
 		return
 	}
 	// A pre-vote and its grant carry a term that nobody has entered.

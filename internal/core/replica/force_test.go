@@ -23,7 +23,7 @@ func TestSnapshotOfFormerGroupDoesNotUndoForce(t *testing.T) {
 	c.startNode(3)
 
 	survivor := c.getMember(3, firstLog)
-	survivor.drive((*Replica).ForceSoleVoter)
+	survivor.drive(func(r *Replica) { r.ForceSoleVoter(0) })
 	survivor.drive(func(r *Replica) { r.OnSnapshotReady(saved, sequencer.KeySuffix{}) })
 	c.runFor(time.Second)
 	require.Equal(t, RoleLeader, survivor.replica.Status().Role)

@@ -47,6 +47,8 @@ type Status struct {
 	Diverged bool
 	// Divergence is nil unless a leader or a snapshot has contradicted a committed entry.
 	Divergence *raft.Divergence
+	// SupersedingLeader is raft.Raft.SupersedingLeader.
+	SupersedingLeader ids.ReplicaID
 	// Configuration is the latest one in the log, which is in effect. CommittedConfiguration may be older.
 	Configuration, CommittedConfiguration raft.Configuration
 
@@ -105,7 +107,7 @@ func (r *Replica) Status() Status {
 	unappliedBytes := uint64(r.getClientSize(r.apply.appliedIndex, r.sequencedIndex).Bytes)
 	status := Status{
 		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,
-		Term: r.core.Term(), IsRollbackPossible: r.core.IsRollbackPossible(),
+		Term: r.core.Term(), IsRollbackPossible: r.core.IsRollbackPossible(), SupersedingLeader: r.core.SupersedingLeader(),
 		VoteFloor: r.core.VoteFloor(), Diverged: r.core.IsDiverged(), Divergence: r.core.Divergence(),
 		Configuration: configuration, CommittedConfiguration: r.core.ConfigurationAt(commitIndex),
 		LastIndex: r.core.LastIndex(), CommitIndex: commitIndex,

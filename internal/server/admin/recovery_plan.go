@@ -104,7 +104,7 @@ func (p *recoveryPlan) checkNeed(view *logView) error {
 	switch {
 	case view.log.Deleting:
 		return fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
-	case view.isDiverged() && !p.isChosen:
+	case view.isDiverged() && !p.isChosen && len(view.replicas) > 1:
 		return fmt.Errorf("%w: the replicas of log %q have diverged (%s); choose one with --from",
 			catalog.ErrPrecondition, name, describeHistories(view))
 	case !view.isDiverged() && hasMajority(view):

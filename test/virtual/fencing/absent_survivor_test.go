@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -63,10 +62,8 @@ func TestLaterDirectoryOfASurvivorIsArchivedInTheSameCatalogHistory(t *testing.T
 		survivor.Start()
 		time.Sleep(healTime)
 		f.requireValues(testLog, "shared", "restored")
-		archived := f.exportArchives(testLog)
-		knownbug.ExpectFailure(t, "removals-5", func(t require.TestingT) {
-			require.Equal(t, [][]string{{"shared", "former"}}, archived)
-		})
+		require.Equal(t, [][]string{{"shared", "former"}}, f.exportArchives(testLog))
+		f.deleteArchives()
 	})
 }
 
@@ -86,15 +83,13 @@ func TestSoleReplicaSurvivesACatalogThatLacksItsRecovery(t *testing.T) {
 
 		survivor.Start()
 		time.Sleep(healTime)
-		recoveryErr := f.tryRecovery(lagging, unreplicatedLog)
+		_, err := f.readValues(survivor, unreplicatedLog)
+		require.Error(t, err, "the log serves before a recovery has told its consumers")
+		require.NoError(t, f.tryRecovery(lagging, unreplicatedLog))
 		values, err := f.readValues(survivor, unreplicatedLog)
-		if err != nil {
-			require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
-		}
-		knownbug.ExpectFailure(t, "survivors-2", func(t require.TestingT) {
-			require.NoError(t, err, "recoveryErr=%v", recoveryErr)
-			require.Equal(t, []string{"only"}, values)
-		})
+		require.NoError(t, err)
+		require.Equal(t, []string{"only"}, values)
+		require.Empty(t, f.exportArchives(unreplicatedLog))
 	})
 }
 

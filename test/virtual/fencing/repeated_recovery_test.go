@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -229,9 +228,8 @@ func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
 		f.recoverLogs(f.Nodes[0], catalogLog)
 		f.Nodes[1].Start()
 		f.restartWithoutFiles(survivor, "/catalog")
-		archived := f.exportArchives(testLog)
-		knownbug.ExpectFailure(t, "removals-1", func(t require.TestingT) {
-			require.Equal(t, [][]string{{"shared", "undone"}}, archived)
-		})
+		require.Equal(t, [][]string{{"shared", "undone"}}, f.exportArchives(testLog))
+		f.deleteArchives()
+		f.requireValues(testLog, "shared")
 	})
 }

@@ -1891,10 +1891,12 @@ type ReplicaDigest struct {
 	// The hash of all other replicated state at applied_index, or 0 if it is unknown.
 	StateHash uint64 `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The same hash at the latest of the indexes at which all replicas compute it.
-	SampleIndex   uint64 `protobuf:"varint,8,opt,name=sample_index,json=sampleIndex,proto3" json:"sample_index,omitempty"`
-	SampleHash    uint64 `protobuf:"fixed64,9,opt,name=sample_hash,json=sampleHash,proto3" json:"sample_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SampleIndex uint64 `protobuf:"varint,8,opt,name=sample_index,json=sampleIndex,proto3" json:"sample_index,omitempty"`
+	SampleHash  uint64 `protobuf:"fixed64,9,opt,name=sample_hash,json=sampleHash,proto3" json:"sample_hash,omitempty"`
+	// 1 more than the number of forced recoveries before the replica's term, or 0 if that is unknown.
+	TermGeneration uint32 `protobuf:"varint,10,opt,name=term_generation,json=termGeneration,proto3" json:"term_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaDigest) Reset() {
@@ -1990,6 +1992,118 @@ func (x *ReplicaDigest) GetSampleHash() uint64 {
 	return 0
 }
 
+func (x *ReplicaDigest) GetTermGeneration() uint32 {
+	if x != nil {
+		return x.TermGeneration
+	}
+	return 0
+}
+
+type PrepareRecoveryRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	LogId     uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The survivor and the nonce of the recovery, which has yet to commit.
+	ReplicaId     uint64 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Nonce         uint64 `protobuf:"varint,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRecoveryRequest) Reset() {
+	*x = PrepareRecoveryRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRecoveryRequest) ProtoMessage() {}
+
+func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PrepareRecoveryRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *PrepareRecoveryRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *PrepareRecoveryRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *PrepareRecoveryRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type PrepareRecoveryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareRecoveryResponse) Reset() {
+	*x = PrepareRecoveryResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareRecoveryResponse) ProtoMessage() {}
+
+func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*PrepareRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+}
+
 type ForceSoleVoterRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -2003,7 +2117,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2129,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2142,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -2067,7 +2181,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2193,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2206,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type FindStoredOffsetRequest struct {
@@ -2119,7 +2233,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2245,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2258,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -2234,7 +2348,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2360,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2373,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -2331,7 +2445,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2457,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2470,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -2390,7 +2504,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2516,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2529,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -2444,7 +2558,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2570,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2583,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -2634,7 +2748,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"}\n" +
 	"\x17CompareReplicasResponse\x12(\n" +
 	"\x10matching_log_ids\x18\x01 \x03(\x04R\x0ematchingLogIds\x128\n" +
-	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"\x9e\x02\n" +
+	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"\xc7\x02\n" +
 	"\rReplicaDigest\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1d\n" +
 	"\n" +
@@ -2648,7 +2762,16 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"state_hash\x18\a \x01(\x06R\tstateHash\x12!\n" +
 	"\fsample_index\x18\b \x01(\x04R\vsampleIndex\x12\x1f\n" +
 	"\vsample_hash\x18\t \x01(\x06R\n" +
-	"sampleHash\"\xa4\x01\n" +
+	"sampleHash\x12'\n" +
+	"\x0fterm_generation\x18\n" +
+	" \x01(\rR\x0etermGeneration\"\x9e\x01\n" +
+	"\x16PrepareRecoveryRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\x04R\x05nonce\"\x19\n" +
+	"\x17PrepareRecoveryResponse\"\xa4\x01\n" +
 	"\x15ForceSoleVoterRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x1b\n" +
@@ -2687,7 +2810,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\alog_ids\x18\x02 \x03(\x04R\x06logIds\"b\n" +
 	"\x13FindLeadersResponse\x12&\n" +
 	"\x0fleader_node_ids\x18\x01 \x03(\rR\rleaderNodeIds\x12#\n" +
-	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xaa\v\n" +
+	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\x90\f\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
@@ -2702,7 +2825,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vFindLeaders\x12#.weir.cluster.v1.FindLeadersRequest\x1a$.weir.cluster.v1.FindLeadersResponse\x12U\n" +
 	"\n" +
 	"RelayCalls\x12\".weir.cluster.v1.RelayCallsRequest\x1a#.weir.cluster.v1.RelayCallsResponse\x12d\n" +
-	"\x0fCompareReplicas\x12'.weir.cluster.v1.CompareReplicasRequest\x1a(.weir.cluster.v1.CompareReplicasResponse\x12a\n" +
+	"\x0fCompareReplicas\x12'.weir.cluster.v1.CompareReplicasRequest\x1a(.weir.cluster.v1.CompareReplicasResponse\x12d\n" +
+	"\x0fPrepareRecovery\x12'.weir.cluster.v1.PrepareRecoveryRequest\x1a(.weir.cluster.v1.PrepareRecoveryResponse\x12a\n" +
 	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponse\x12g\n" +
 	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
 
@@ -2719,7 +2843,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -2752,17 +2876,19 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*CompareReplicasRequest)(nil),    // 28: weir.cluster.v1.CompareReplicasRequest
 	(*CompareReplicasResponse)(nil),   // 29: weir.cluster.v1.CompareReplicasResponse
 	(*ReplicaDigest)(nil),             // 30: weir.cluster.v1.ReplicaDigest
-	(*ForceSoleVoterRequest)(nil),     // 31: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),    // 32: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),   // 33: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil),  // 34: weir.cluster.v1.FindStoredOffsetResponse
-	(*StoppedReplica)(nil),            // 35: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 36: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 37: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 38: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 39: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 40: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 41: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*PrepareRecoveryRequest)(nil),    // 31: weir.cluster.v1.PrepareRecoveryRequest
+	(*PrepareRecoveryResponse)(nil),   // 32: weir.cluster.v1.PrepareRecoveryResponse
+	(*ForceSoleVoterRequest)(nil),     // 33: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),    // 34: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),   // 35: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil),  // 36: weir.cluster.v1.FindStoredOffsetResponse
+	(*StoppedReplica)(nil),            // 37: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 38: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 39: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 40: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 41: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 42: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 43: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -2774,59 +2900,62 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 6: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 7: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	21, // 8: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	38, // 9: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	39, // 10: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	40, // 9: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	41, // 10: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 11: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	26, // 12: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
 	19, // 13: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
 	22, // 14: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
 	1,  // 15: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	40, // 16: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	41, // 17: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	42, // 16: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	43, // 17: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 	1,  // 18: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	30, // 19: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
 	30, // 20: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 21: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 22: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	35, // 23: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	1,  // 24: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	23, // 25: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	20, // 26: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 27: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 28: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 29: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 30: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 31: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	13, // 32: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	15, // 33: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	17, // 34: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	19, // 35: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	22, // 36: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	36, // 37: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	24, // 38: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	28, // 39: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	31, // 40: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	33, // 41: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 42: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 43: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 44: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 45: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	12, // 46: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	14, // 47: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	16, // 48: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	18, // 49: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	20, // 50: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	27, // 51: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	37, // 52: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	25, // 53: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	29, // 54: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	32, // 55: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	34, // 56: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	42, // [42:57] is the sub-list for method output_type
-	27, // [27:42] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	1,  // 21: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 22: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 23: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	37, // 24: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	1,  // 25: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	23, // 26: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	20, // 27: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 28: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 29: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 30: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 31: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 32: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	13, // 33: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	15, // 34: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	17, // 35: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	19, // 36: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	22, // 37: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	38, // 38: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	24, // 39: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	28, // 40: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	31, // 41: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	33, // 42: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	35, // 43: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 44: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 45: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 46: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 47: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	12, // 48: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	14, // 49: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	16, // 50: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	18, // 51: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	20, // 52: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	27, // 53: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	39, // 54: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	25, // 55: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	29, // 56: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	32, // 57: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	34, // 58: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	36, // 59: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -2834,14 +2963,14 @@ func file_weir_cluster_v1_cluster_proto_init() {
 	if File_weir_cluster_v1_cluster_proto != nil {
 		return
 	}
-	file_weir_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	ClusterService_FindLeaders_FullMethodName       = "/weir.cluster.v1.ClusterService/FindLeaders"
 	ClusterService_RelayCalls_FullMethodName        = "/weir.cluster.v1.ClusterService/RelayCalls"
 	ClusterService_CompareReplicas_FullMethodName   = "/weir.cluster.v1.ClusterService/CompareReplicas"
+	ClusterService_PrepareRecovery_FullMethodName   = "/weir.cluster.v1.ClusterService/PrepareRecovery"
 	ClusterService_ForceSoleVoter_FullMethodName    = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
 	ClusterService_FindStoredOffset_FullMethodName  = "/weir.cluster.v1.ClusterService/FindStoredOffset"
 )
@@ -71,6 +72,8 @@ type ClusterServiceClient interface {
 	RelayCalls(ctx context.Context, in *RelayCallsRequest, opts ...grpc.CallOption) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*CompareReplicasResponse, error)
+	// PrepareRecovery makes the called node's directory record that a recovery has chosen it. It needs cluster version 3.
+	PrepareRecovery(ctx context.Context, in *PrepareRecoveryRequest, opts ...grpc.CallOption) (*PrepareRecoveryResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
@@ -215,6 +218,16 @@ func (c *clusterServiceClient) CompareReplicas(ctx context.Context, in *CompareR
 	return out, nil
 }
 
+func (c *clusterServiceClient) PrepareRecovery(ctx context.Context, in *PrepareRecoveryRequest, opts ...grpc.CallOption) (*PrepareRecoveryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareRecoveryResponse)
+	err := c.cc.Invoke(ctx, ClusterService_PrepareRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ForceSoleVoterResponse)
@@ -270,6 +283,8 @@ type ClusterServiceServer interface {
 	RelayCalls(context.Context, *RelayCallsRequest) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error)
+	// PrepareRecovery makes the called node's directory record that a recovery has chosen it. It needs cluster version 3.
+	PrepareRecovery(context.Context, *PrepareRecoveryRequest) (*PrepareRecoveryResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
@@ -322,6 +337,9 @@ func (UnimplementedClusterServiceServer) RelayCalls(context.Context, *RelayCalls
 }
 func (UnimplementedClusterServiceServer) CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
+}
+func (UnimplementedClusterServiceServer) PrepareRecovery(context.Context, *PrepareRecoveryRequest) (*PrepareRecoveryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareRecovery not implemented")
 }
 func (UnimplementedClusterServiceServer) ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceSoleVoter not implemented")
@@ -584,6 +602,24 @@ func _ClusterService_CompareReplicas_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_PrepareRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).PrepareRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_PrepareRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).PrepareRecovery(ctx, req.(*PrepareRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_ForceSoleVoter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForceSoleVoterRequest)
 	if err := dec(in); err != nil {
@@ -678,6 +714,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CompareReplicas",
 			Handler:    _ClusterService_CompareReplicas_Handler,
+		},
+		{
+			MethodName: "PrepareRecovery",
+			Handler:    _ClusterService_PrepareRecovery_Handler,
 		},
 		{
 			MethodName: "ForceSoleVoter",
