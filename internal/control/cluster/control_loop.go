@@ -91,6 +91,7 @@ func (s *session) runRound(ctx context.Context, active *activeController, state 
 			s.metrics.reportBytes.Add(float64(report.SizeVT()))
 		}
 	}
+	s.addUnreportedArchives(ctx, state, reports)
 	var plan controller.Plan
 	s.runPlanning(active, func() { plan = active.PlanRound(time.Since(active.startTime), state, reports) })
 	s.metrics.roundCount.Inc()

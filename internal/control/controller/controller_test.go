@@ -12,7 +12,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestCatalogGrowsWithTheCluster(t *testing.T) {
@@ -183,7 +182,7 @@ func TestUnreachableNodeThatCannotReportArchivesIsKept(t *testing.T) {
 	m.setNodeState(1, catalog.NodeDecommissioning)
 	m.run(5 * time.Second)
 	require.Zero(t, m.countReplicas(1))
-	knownbug.ExpectFailure(t, "removals-6", func(t require.TestingT) { require.NotNil(t, m.state.Node(1)) })
+	require.NotNil(t, m.state.Node(1))
 	m.run(testRepairAfter)
 	require.Nil(t, m.state.Node(1))
 }
