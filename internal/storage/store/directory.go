@@ -70,6 +70,8 @@ type Directory struct {
 	// syncMutex guards syncErr, the first failure of Sync.
 	syncMutex iolock.Mutex
 	syncErr   error
+	// The calls of Sync are numbered from 1. completedSyncNumber is that of the last success.
+	startedSyncNumber, completedSyncNumber atomic.Uint64
 	// formerContentMutex lets truncateFormerContent read one file at a time, although all stores open together.
 	formerContentMutex iolock.Mutex
 	// keyFileLogs has the ids.LogID of each key file.

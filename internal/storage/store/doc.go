@@ -17,7 +17,7 @@
 // so opening a log reads nothing of its history. A segment has up to three files:
 //
 //	.seg  the frames, followed by padding or by the old content of a reused file
-//	.blk  while the segment grows: index blocks for all but its last few MiB, whose index is in memory
+//	.blk  until the .idx is durable: index blocks for all but its last few MiB, whose index is in memory
 //	.idx  once it is sealed: the same index, partitioned by key hash; before that, possibly an import mark
 //
 // Both kinds of index are checksummed, are synced with the next batch, and are rebuilt once from the frames if they

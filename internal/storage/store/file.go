@@ -75,7 +75,7 @@ type file struct {
 	path  string
 	// flags is added to those of every Open.
 	flags vfs.Flags
-	// writeback is nil for an index, which is rebuilt after a lost write.
+	// writeback is nil for a block file, which is rebuilt after a lost write.
 	writeback *writebackResult
 
 	// pathMutex orders opening against removal and close.

@@ -38,6 +38,8 @@ type index struct {
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
 	annotations []byte
+	// decodedBytes is the total size of the blocks that addBlock has added.
+	decodedBytes uint64
 	// isSkipped marks the sections (see sealed.go) whose keys and annotations addBlock drops.
 	isSkipped *[sectionCount]bool
 }
@@ -103,6 +105,7 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 		x.starts = append(x.starts, getPosition(body[blockHeaderSize+i*PositionSize:]))
 	}
 	x.end = end
+	x.decodedBytes += size
 	x.addKeys(body[keysAt:annotationsAt])
 	if x.isSkipped == nil || !x.isSkipped[annotationSection] {
 		x.annotations = append(x.annotations, body[annotationsAt:]...)

@@ -87,20 +87,31 @@ func (s *Store) maybeWriteBlock() {
 	active.recentStart = active.end
 }
 
-// writeBlock appends the recent index to the block file. The first call after Open replaces the file's content
-// by one block for all earlier frames.
+// writeBlock appends the recent index to the block file. The first call after Open keeps the file's valid blocks, which a
+// torn write must not destroy, and adds one for the frames between them and the recent index.
 func (s *Store) writeBlock(active *segment) error {
 	var encoded []byte
 	if s.indexer.blockFileSize == 0 && active.recentStart != active.start {
-		earlier, err := active.loadBlocks(iosched.WAL, active.recentStart, nil)
-		if err != nil {
-			return err
+		earlier := active.readBlocks(active.recentStart.Byte, nil)
+		if earlier.end != active.recentStart {
+			rebuilt, err := active.loadRebuiltIndex(iosched.WAL, earlier.end, active.recentStart)
+			if err != nil {
+				return err
+			}
+			if rebuilt.start != earlier.end {
+				earlier = &index{end: active.start}
+			}
+			encoded = slices.Clip(rebuilt.block)
 		}
-		encoded = appendBlock(nil, earlier)
+		s.indexer.blockFileSize = earlier.decodedBytes
+		earlier.addBlock(encoded, active.recentStart.Byte)
 		s.indexer.keyCount = len(earlier.keys)
 	}
 	encoded = appendBlock(encoded, &active.recent)
 	err := active.blocks.writeAt(encoded, s.indexer.blockFileSize)
+	if s.indexer.blockFileSize == 0 {
+		s.directory.isDirty.Store(true)
+	}
 	s.indexer.blockFileSize += uint64(len(encoded))
 	active.hasUnsyncedIndex.Store(true)
 	active.rebuilt.Store(nil)

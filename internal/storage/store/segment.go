@@ -68,6 +68,8 @@ type segment struct {
 	writeCount, syncedCount uint64
 	// isSealed is false if the sealed index is known to be absent or invalid.
 	isSealed bool
+	// sealedNameSyncNumber is the call of Directory.Sync that makes the name of the sealed index durable.
+	sealedNameSyncNumber uint64
 	// isDamaged means that sealing failed on a corrupt frame, and is pointless until a repair.
 	isDamaged bool
 }
@@ -81,7 +83,7 @@ func (s *Store) newSegment(start Position) *segment {
 		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead, writeback: writeback},
 		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct, writeback: writeback},
 		blocks: &file{cache: files, path: path + blocksSuffix},
-		sealed: &file{cache: files, path: path + sealedSuffix},
+		sealed: &file{cache: files, path: path + sealedSuffix, writeback: &writebackResult{}},
 	}
 }
 

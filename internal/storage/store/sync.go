@@ -44,7 +44,9 @@ type SyncBatch struct {
 	class           iosched.Class
 	dirty, unsealed []segmentVersion
 	// indexed holds the segments whose index files have unsynced writes.
-	indexed     []*segment
+	indexed []*segment
+	// sealed holds those of indexed whose block file is obsolete after the sync.
+	sealed      []segmentVersion
 	importMarks []importMark
 }
 
@@ -80,6 +82,9 @@ func (b *SyncBatch) Add(s *Store) error {
 		if hasUnsyncedIndex {
 			b.indexed = append(b.indexed, current)
 		}
+		if hasUnsyncedIndex && current.isSealed && b.directory.completedSyncNumber.Load() >= current.sealedNameSyncNumber {
+			b.sealed = append(b.sealed, version)
+		}
 	}
 	mark, isNeeded := s.planImportMark()
 	if isNeeded {
@@ -103,6 +108,9 @@ func (b *SyncBatch) Sync() error {
 		if !isActive {
 			synced.direct.evict()
 		}
+	}
+	for _, closed := range b.sealed {
+		closed.store.removeBlockFile(closed)
 	}
 	for _, closed := range b.unsealed {
 		closed.store.seal(closed)
@@ -192,8 +200,12 @@ func isRemoved(err error) bool { return errors.Is(err, ErrClosed) || errors.Is(e
 func (d *Directory) Sync() error {
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
+	number := d.startedSyncNumber.Add(1)
 	if d.syncErr == nil && d.isDirty.Swap(false) {
 		d.syncErr = d.options.FS.SyncDirectory(d.options.Path)
+	}
+	if d.syncErr == nil {
+		d.completedSyncNumber.Store(number)
 	}
 	return d.syncErr
 }
@@ -206,8 +218,8 @@ func (s *Store) needsSeal(current *segment) bool {
 	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty()
 }
 
-// seal writes the sealed index of a closed, durable segment. The next batch syncs it. It ignores a failure,
-// because an index is rebuilt when it is missing.
+// seal writes the sealed index of a closed, durable segment. The next batch syncs it and removes the block file. It
+// ignores a failure, because an index is rebuilt when it is missing.
 func (s *Store) seal(closed segmentVersion) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -225,17 +237,34 @@ func (s *Store) seal(closed segmentVersion) {
 	}
 	if err == nil {
 		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
+		s.directory.isDirty.Store(true)
 	}
 	s.mutex.Lock()
 	closed.isSealed, closed.isDamaged = err == nil, errors.Is(err, ErrCorrupt)
 	if err == nil {
 		closed.recent = index{}
 		closed.recentStart = closed.end
+		closed.sealedNameSyncNumber = s.directory.startedSyncNumber.Load() + 1
 	}
 	s.mutex.Unlock()
 	if err == nil {
 		closed.hasUnsyncedIndex.Store(true)
 		closed.rebuilt.Store(nil)
+	}
+}
+
+// removeBlockFile unlinks the block file of a segment whose sealed index a batch has tried to sync, if that index is
+// durable. One of the two must survive a power loss, because no rebuild recovers the keys of a damaged frame.
+func (s *Store) removeBlockFile(closed segmentVersion) {
+	if closed.sealed.runCheck(vfs.File.CheckWriteback) != nil {
+		return
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.mutex.RLock()
+	isCurrent := !s.isClosed && closed.isSealed && closed.segment.writeCount == closed.writeCount
+	s.mutex.RUnlock()
+	if isCurrent && !closed.hasUnsyncedIndex.Load() && !closed.blocks.isClosed.Load() {
 		// A block file that stays behind is removed with its segment.
 		_ = closed.blocks.unlink()
 	}
