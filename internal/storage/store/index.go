@@ -38,10 +38,21 @@ type index struct {
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
 	annotations []byte
+	// gapStart is set by view.buildIndex.
+	gapStart Position
 	// decodedBytes is the total size of the blocks that addBlock has added.
 	decodedBytes uint64
 	// isSkipped marks the sections (see sealed.go) whose keys and annotations addBlock drops.
 	isSkipped *[sectionCount]bool
+}
+
+// newFilteredIndex returns an empty index at start that keeps the sections for which isNeeded is true, or all if it is nil.
+func newFilteredIndex(start Position, isNeeded func(section int) bool) *index {
+	x := &index{end: start, isSkipped: new([sectionCount]bool)}
+	for section := range x.isSkipped {
+		x.isSkipped[section] = isNeeded != nil && !isNeeded(section)
+	}
+	return x
 }
 
 // addFrame indexes the frame at start in the segment that begins at stream byte segmentByte, and reports whether
@@ -111,6 +122,13 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 		x.annotations = append(x.annotations, body[annotationsAt:]...)
 	}
 	return int(size)
+}
+
+// addBlocks calls addBlock for the consecutive blocks of buffer, until it adds nothing.
+func (x *index) addBlocks(buffer []byte, limit uint64) {
+	for blockSize := 1; blockSize > 0; buffer = buffer[blockSize:] {
+		blockSize = x.addBlock(buffer, limit)
+	}
 }
 
 func appendKeys(buffer []byte, keys []keyEntry) []byte {

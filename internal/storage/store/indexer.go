@@ -120,10 +120,7 @@ func (s *Store) writeBlock(active *segment) error {
 
 // readBlocks returns the valid blocks that end at or before stream byte limit.
 func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *index {
-	x := &index{end: s.start, isSkipped: new([sectionCount]bool)}
-	for section := range x.isSkipped {
-		x.isSkipped[section] = isNeeded != nil && !isNeeded(section)
-	}
+	x := newFilteredIndex(s.start, isNeeded)
 	if limit == s.start.Byte {
 		return x
 	}
@@ -132,15 +129,19 @@ func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *ind
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
 	data, _ := s.blocks.readAt(buffer.resize(size), 0)
-	for blockSize := 1; blockSize > 0; data = data[blockSize:] {
-		blockSize = x.addBlock(data, limit)
-	}
+	x.addBlocks(data, limit)
 	return x
 }
 
-// buildIndex returns the index of an unsealed segment. On an error it lacks the frames from the damage to recentStart.
+// buildIndex returns the index of an unsealed segment. On an error it lacks the frames from gapStart to recentStart.
 func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (*index, error) {
 	x, err := v.loadBlocks(class, v.recentStart, isNeeded)
+	x.gapStart = x.end
+	v.addRecentIndex(x)
+	return x, err
+}
+
+func (v view) addRecentIndex(x *index) {
 	x.starts = append(x.starts, v.recent.starts...)
 	x.end = v.end
 	for _, key := range v.recent.keys {
@@ -149,5 +150,4 @@ func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (
 	if !x.isSkipped[annotationSection] {
 		x.annotations = append(x.annotations, v.recent.annotations...)
 	}
-	return x, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/knownbug"
 )
 
@@ -91,6 +92,30 @@ func TestIntactKeyIsFoundAfterARestartWithAnUnindexedDamagedFrame(t *testing.T) 
 	_, stores := openStores(t, Options{FS: s.directory.options.FS}, 1, s.Extent())
 	_, err := readRecord(stores[0], 5)
 	require.NoError(t, err)
-	_, err = stores[0].LookupKey([]byte{5}, Query{From: 4, Until: end.Offset, MaxRecords: 9, MaxBytes: 999}, end)
-	knownbug.ExpectFailure(t, "damage-2", func(t require.TestingT) { require.NotErrorIs(t, err, ErrCorrupt) })
+	matches, err := stores[0].LookupKey([]byte{5}, Query{From: 4, Until: end.Offset, MaxRecords: 9, MaxBytes: 999}, end)
+	require.NoError(t, err)
+	require.Len(t, matches, 1)
+	require.EqualValues(t, 5, matches[0].Offset)
+}
+
+func TestIntactRecordsAroundAnUnreadableSectorAreReadable(t *testing.T) {
+	m := newModel(1, 200)
+	for blockStart := uint64(0); blockStart < m.getEnd().Byte; blockStart += vfs.BlockBytes {
+		s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
+		fs := s.directory.options.FS.(*vfs.MemFS)
+		require.NoError(t, fs.SetUnreadable(s.getActive().data.path, int64(blockStart), vfs.SectorBytes))
+		_, restarted := openStores(t, Options{FS: fs}, 1, s.Extent())
+		for index, end := range m.positions[1:] {
+			start := m.positions[index]
+			for _, source := range []*Store{s, restarted[0]} {
+				records, err := readRecord(source, start.Offset)
+				if start.Byte < blockStart+vfs.BlockBytes && end.Byte > blockStart {
+					require.ErrorIs(t, err, ErrCorrupt)
+					continue
+				}
+				require.NoError(t, err, "blockStart=%d start=%+v", blockStart, start)
+				require.Equal(t, m.records[start.Offset], records[0])
+			}
+		}
+	}
 }

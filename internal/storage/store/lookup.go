@@ -50,17 +50,21 @@ func (v view) listCandidates(keys []keyEntry, keyHash uint32) (candidates []uint
 
 // searchSegment adds the frames of v that have the key's hash, newest first.
 func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
-	keyHash := hashKey(k.key)
-	keys, err := k.store.loadKeys(v, keyHash)
+	x, err := k.store.loadKeys(v, hashKey(k.key))
 	if err != nil {
-		return false, err
+		return k.searchDamagedSegment(v, x, err)
 	}
-	candidates := v.listCandidates(keys, keyHash)
+	return k.searchKeys(v, x.keys, func() []Position { return k.store.loadStarts(v) })
+}
+
+// searchKeys is searchSegment for the given key entries and block starts of v.
+func (k *keySearch) searchKeys(v view, keys []keyEntry, listStarts func() []Position) (needsMore bool, err error) {
+	candidates := v.listCandidates(keys, hashKey(k.key))
 	if len(candidates) == 0 {
 		return true, nil
 	}
 	matched := new(v)
-	loadStarts := sync.OnceValue(func() []Position { return k.store.loadStarts(v) })
+	loadStarts := sync.OnceValue(listStarts)
 	if k.From > v.start.Offset {
 		// Damage in the expired blocks must not fail the lookup.
 		start := v.findScanStart(func(p Position) bool { return p.Offset > k.From }, loadStarts)
@@ -137,15 +141,14 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 	return search.records, nil
 }
 
-// loadKeys returns key entries of v in stream order, among them all that have keyHash.
-func (s *Store) loadKeys(v view, keyHash uint32) ([]keyEntry, error) {
+// loadKeys returns an index of v whose key entries include all that have keyHash.
+func (s *Store) loadKeys(v view, keyHash uint32) (*index, error) {
 	if v.isSealed {
 		if keys, err := v.findKeys(v.end, keyHash); err == nil {
-			return keys, nil
+			return &index{keys: keys}, nil
 		}
 	}
-	x, err := s.loadIndex(iosched.ClientRead, v, getBucket(keyHash))
-	return x.keys, err
+	return s.loadIndex(iosched.ClientRead, v, getBucket(keyHash))
 }
 
 func (s *Store) findFrameEnd(start, limit Position) (Position, error) {

@@ -127,6 +127,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	defer s.mutex.Unlock()
 	current.writeCount++
 	current.isDamaged = false
+	current.rebuiltSuffix.Store(nil)
 	return size, nil
 }
 

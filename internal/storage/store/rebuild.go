@@ -11,7 +11,7 @@ import (
 // leaves a few MiB of those in each active segment, and damage to an index leaves a whole segment.
 type rebuiltIndex struct {
 	start, end Position
-	// block is the result of appendBlock.
+	// block is the result of appendBlock. In segment.rebuiltSuffix, it may hold several.
 	block []byte
 }
 

@@ -102,15 +102,24 @@ func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
 	if v.store.isInspection {
 		return start, false // Its end may come from an unlinked run.
 	}
-	if onDamage := v.store.directory.options.OnDamage; onDamage != nil {
-		onDamage(v.store.name.Log, ErrCorrupt)
-	}
+	v.store.reportDamage()
 	known := v.end
 	for _, position := range slices.Concat(v.store.loadStarts(v), v.marks) {
 		if position.Byte > invalid.Byte && position.Byte < known.Byte {
 			known = position
 		}
 	}
+	return v.findRunEndingAt(invalid, known)
+}
+
+func (s *Store) reportDamage() {
+	if onDamage := s.directory.options.OnDamage; onDamage != nil {
+		onDamage(s.name.Log, ErrCorrupt)
+	}
+}
+
+// findRunEndingAt is findLinkedRun for the position known, which is on the stream.
+func (v view) findRunEndingAt(invalid, known Position) (start Position, found bool) {
 	for end := invalid; end != known; {
 		var err error
 		start, found, err = v.findAdjacentRun(invalid, end, known.Byte)

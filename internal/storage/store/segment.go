@@ -61,6 +61,8 @@ type segment struct {
 	// rebuilt is nil once a file covers its frames. rebuildMutex is held by the lookup that builds it.
 	rebuilt      atomic.Pointer[rebuiltIndex]
 	rebuildMutex iolock.Mutex
+	// rebuiltSuffix is nil, or takes the place of rebuilt for the frames after damage. See view.rebuildSuffix.
+	rebuiltSuffix atomic.Pointer[rebuiltIndex]
 	// hasUnsyncedIndex means that blocks or sealed was written since the segment last joined a SyncBatch.
 	hasUnsyncedIndex atomic.Bool
 
