@@ -25,8 +25,8 @@ continues from the damage. The archive of a store that is not the survivor gets 
 ## Cost
 
 A recovery reads the last segment of its survivor once more, and fails if the copy does not fit on the disk. A torn write with a valid frame
-after it counts as damage once the WAL is lost. So does a foreign frame with a fitting offset and timestamp, which then raises the offset of the
-dry run and appears in the archive. An archive with gaps counts their offsets as records.
+after it counts as damage once the WAL is lost. So does one before a [foreign frame](bug-foreign-frames-inflated-end.md) with a fitting offset
+and timestamp. An archive with gaps counts their offsets as records.
 
 ## Tests
 

@@ -1967,8 +1967,11 @@ type RecoverLogResponse struct {
 	Recovered  bool   `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// The nodes that may hold a longer history and did not answer.
 	UnreachableNodes []string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set without confirm if the node has lost its WAL and its records are damaged at next_offset. The log continues from
+	// this offset if other replicas repair the damage. Until then, the data in between may not be records of the log.
+	UnverifiedNextOffset *uint64 `protobuf:"varint,5,opt,name=unverified_next_offset,json=unverifiedNextOffset,proto3,oneof" json:"unverified_next_offset,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoverLogResponse) Reset() {
@@ -2027,6 +2030,13 @@ func (x *RecoverLogResponse) GetUnreachableNodes() []string {
 		return x.UnreachableNodes
 	}
 	return nil
+}
+
+func (x *RecoverLogResponse) GetUnverifiedNextOffset() uint64 {
+	if x != nil && x.UnverifiedNextOffset != nil {
+		return *x.UnverifiedNextOffset
+	}
+	return 0
 }
 
 // Archive holds the records of a replica that a forced recovery or a forced deletion removed from its log. They may
@@ -2140,9 +2150,12 @@ type ReadArchiveRequest struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// An offset below the archive's first selects the first.
-	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Also returns the records after damage that no hash links to the log. They may be the content of a torn record, or
+	// belong to another log. Without it, a read of them fails with FAILED_PRECONDITION.
+	IncludeUnverified bool `protobuf:"varint,4,opt,name=include_unverified,json=includeUnverified,proto3" json:"include_unverified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadArchiveRequest) Reset() {
@@ -2194,6 +2207,13 @@ func (x *ReadArchiveRequest) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *ReadArchiveRequest) GetIncludeUnverified() bool {
+	if x != nil {
+		return x.IncludeUnverified
+	}
+	return false
 }
 
 type ReadArchiveResponse struct {
@@ -4436,13 +4456,15 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
-	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\x94\x01\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xea\x01\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1c\n" +
 	"\trecovered\x18\x03 \x01(\bR\trecovered\x12+\n" +
-	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\"\xc6\x01\n" +
+	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x129\n" +
+	"\x16unverified_next_offset\x18\x05 \x01(\x04H\x00R\x14unverifiedNextOffset\x88\x01\x01B\x19\n" +
+	"\x17_unverified_next_offset\"\xc6\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
@@ -4452,11 +4474,12 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\a \x01(\x04R\n" +
 	"nextOffset\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\"L\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"{\n" +
 	"\x12ReadArchiveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"\xc7\x01\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12-\n" +
+	"\x12include_unverified\x18\x04 \x01(\bR\x11includeUnverified\"\xc7\x01\n" +
 	"\x13ReadArchiveResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\x12C\n" +
 	"\acursors\x18\x02 \x03(\v2).weir.v1.ReadArchiveResponse.CursorsEntryR\acursors\x1a:\n" +
@@ -4813,6 +4836,7 @@ func file_weir_v1_admin_proto_init() {
 	file_weir_v1_log_proto_init()
 	file_weir_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}

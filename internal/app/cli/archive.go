@@ -123,9 +123,12 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 	dataDirectory := addDataDirectoryFlag(command)
 	firstOffset := command.Flags().Uint64("from", 0, "skip the records below this offset")
 	printsCursors := command.Flags().Bool("cursors", false, "print the replica's cursors instead of its records")
+	includesUnverified := command.Flags().Bool("unverified", false,
+		"also print the records after damage, which may not be records of the log")
 	return options.setAdminAction(command, 0,
 		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
-			readPage, err := openArchive(ctx, service, *dataDirectory, arguments[0])
+			request := &weirv1.ReadArchiveRequest{Id: arguments[0], IncludeUnverified: *includesUnverified}
+			readPage, err := openArchive(ctx, service, *dataDirectory, request)
 			if err != nil {
 				return err
 			}
@@ -138,19 +141,21 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 
 type archivePageReader func(from uint64) (*weirv1.ReadArchiveResponse, error)
 
-// openArchive reads the archive id from dataDirectory or, if that is empty, from the cluster.
+// openArchive reads the archive request.Id from dataDirectory or, if that is empty, from the cluster. The result owns request.
 func openArchive(
-	ctx context.Context, service weirv1.AdminServiceClient, dataDirectory, id string,
+	ctx context.Context, service weirv1.AdminServiceClient, dataDirectory string, request *weirv1.ReadArchiveRequest,
 ) (archivePageReader, error) {
 	if dataDirectory != "" {
 		directory, err := openArchives(dataDirectory)
 		return func(from uint64) (*weirv1.ReadArchiveResponse, error) {
-			return admin.ReadArchivePage(directory, id, from)
+			request.From = from
+			return admin.ReadArchivePage(directory, request)
 		}, err
 	}
-	found, err := findArchive(ctx, service, id)
+	found, err := findArchive(ctx, service, request.Id)
 	return func(from uint64) (*weirv1.ReadArchiveResponse, error) {
-		return service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{Node: found.Node, Id: id, From: from})
+		request.Node, request.From = found.Node, from
+		return service.ReadArchive(ctx, request)
 	}, err
 }
 

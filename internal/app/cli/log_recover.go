@@ -41,6 +41,10 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 			if len(response.UnreachableNodes) > 0 {
 				omission = " (no answer from " + strings.Join(response.UnreachableNodes, ", ") + ")"
 			}
+			if response.UnverifiedNextOffset != nil {
+				omission += fmt.Sprintf(" (that offset is damaged, and unverified data follows up to offset %d; "+
+					"the recovery needs --from unless another replica repairs it)", *response.UnverifiedNextOffset)
+			}
 			if !response.Recovered {
 				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
 					"%d on may be lost%s: repeat the command with --yes to recover from it",

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -56,17 +57,24 @@ func (s *Service) ReadArchive(
 ) (*weirv1.ReadArchiveResponse, error) {
 	return queryNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ReadArchive,
 		func(local *node.Node) (*weirv1.ReadArchiveResponse, error) {
-			return ReadArchivePage(local.Archives(), request.Id, request.From)
+			return ReadArchivePage(local.Archives(), request)
 		})
 }
 
-// ReadArchivePage returns the cursors of the archive id in directory, and one page of its records from offset from.
-func ReadArchivePage(directory *archive.Directory, id string, from uint64) (*weirv1.ReadArchiveResponse, error) {
-	cursors, err := directory.ReadCursors(id)
+// ReadArchivePage returns the cursors and one page of records of the archive in directory that request names.
+func ReadArchivePage(directory *archive.Directory, request *weirv1.ReadArchiveRequest) (*weirv1.ReadArchiveResponse, error) {
+	cursors, err := directory.ReadCursors(request.Id)
 	if err != nil {
 		return nil, err
 	}
-	records, err := directory.ReadRecords(id, from)
+	records, err := directory.ReadRecords(request.Id, request.From)
+	if errors.Is(err, archive.ErrUnverified) {
+		if !request.IncludeUnverified {
+			return nil, fmt.Errorf("%w: %w; export them with --unverified, and check them before you publish them",
+				catalog.ErrPrecondition, err)
+		}
+		records, err = directory.ReadUnverifiedRecords(request.Id, request.From)
+	}
 	return &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors}, err
 }
 

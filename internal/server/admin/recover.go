@@ -60,6 +60,9 @@ func (s *Service) recoverFromReplica(
 		Node: state.NodeName(plan.Survivor.Node()), NextOffset: plan.Offset, UnreachableNodes: plan.unreachableNames,
 	}
 	if !request.Confirm {
+		if plan.damagedOffset != nil && *plan.damagedOffset < plan.Offset {
+			response.NextOffset, response.UnverifiedNextOffset = *plan.damagedOffset, &plan.Offset
+		}
 		return response, nil
 	}
 	recovered := log.KeepOnly(plan.Survivor)
@@ -74,9 +77,11 @@ func (s *Service) recoverFromReplica(
 
 // recordDryRun completes plan.Offset, and leaves it on the nodes of plan.offsets for recoveryPlan.checkDryRun.
 func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *recoveryPlan) error {
-	if plan.isChosen {
-		// The confirmation will accept any damage. Without another source, the verification changes nothing.
-		if err := s.verifySurvivor(ctx, plan, []ids.NodeID{plan.Survivor.Node()}); err != nil {
+	// The confirmation accepts any damage of a chosen survivor. The end of a store without entries may come from frames
+	// after damage, which only a repair proves to be records of the log.
+	if stored := plan.offsets[plan.Survivor.Node()]; plan.isChosen || stored.GetNextOffset() > stored.GetReplicaNextOffset() {
+		// Without another source, the verification changes nothing.
+		if err := s.verifySurvivor(ctx, plan, []ids.NodeID{plan.Survivor.Node()}, true); err != nil {
 			return err
 		}
 	}
@@ -88,13 +93,14 @@ func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *
 
 // verifySurvivor verifies the survivor of plan, and repairs it from sources. It lowers plan.Offset to any damage that the
 // operator accepts, so that the other replicas archive their copies of those records.
-func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID) error {
+func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID, acceptsDamage bool) error {
 	log := plan.view.log.ID
-	damagedOffset, err := s.cluster.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, plan.isChosen)
+	damagedOffset, err := s.cluster.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
 	if log == ids.CatalogLog {
 		return nil // The catalog needs no records.
 	}
-	if damagedOffset != nil {
+	plan.damagedOffset = damagedOffset
+	if damagedOffset != nil && plan.isChosen {
 		plan.Offset = min(plan.Offset, *damagedOffset)
 	}
 	return err
@@ -104,7 +110,7 @@ func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, source
 func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error {
 	log := plan.view.log.ID
 	// The recovery archives the other replicas, after which they can repair nothing.
-	if err := s.verifySurvivor(ctx, plan, plan.reachableNodes); err != nil {
+	if err := s.verifySurvivor(ctx, plan, plan.reachableNodes, plan.isChosen); err != nil {
 		return err
 	}
 	if err := plan.checkDryRun(); err != nil {

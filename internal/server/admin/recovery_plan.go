@@ -27,6 +27,8 @@ type recoveryPlan struct {
 	offsets storedOffsetsByNode
 	// endOffset is the survivor's findEndOffset.
 	endOffset uint64
+	// damagedOffset is nil unless verifySurvivor has found damage that remains.
+	damagedOffset *uint64
 	// isChosen means that the operator has named the survivor's node.
 	isChosen bool
 	// reachableNodes and unreachableNames divide the nodes that may hold records of the log.

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,6 +17,9 @@ const (
 	maxReadBytes   = 1 << 20
 )
 
+// ErrUnverified means that the requested records are only in a run of frames that follows damage.
+var ErrUnverified = errors.New("no hash links these records to the log, so they may be part of a torn record or of another log")
+
 // ReadCursors returns Manifest.Cursors of the archive id, which the caller must not change.
 func (d *Directory) ReadCursors(id string) (map[string]uint64, error) {
 	manifest, err := d.findManifest(id)
@@ -22,8 +27,17 @@ func (d *Directory) ReadCursors(id string) (map[string]uint64, error) {
 }
 
 // ReadRecords returns consecutive records of the archive id, beginning with the first whose offset is at least from.
-// It returns none only at the archive's end: damage is an error.
+// It returns none only at the archive's end: damage is an error, and so is ErrUnverified.
 func (d *Directory) ReadRecords(id string, from uint64) ([]record.Stored, error) {
+	return d.readRecords(id, from, false)
+}
+
+// ReadUnverifiedRecords is ReadRecords, but returns the records in place of ErrUnverified.
+func (d *Directory) ReadUnverifiedRecords(id string, from uint64) ([]record.Stored, error) {
+	return d.readRecords(id, from, true)
+}
+
+func (d *Directory) readRecords(id string, from uint64, includesUnverified bool) ([]record.Stored, error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	manifest, err := d.findManifest(id)
@@ -41,6 +55,9 @@ func (d *Directory) ReadRecords(id string, from uint64) ([]record.Stored, error)
 	for _, generation := range slices.Sorted(maps.Keys(manifest.Extents)) {
 		extent := manifest.Extents[generation]
 		if len(records) == 0 && extent.Start.Offset <= from && from < extent.End.Offset {
+			if generation >= store.FirstRunGeneration && !includesUnverified {
+				return nil, fmt.Errorf("offsets %d to %d of archive %s follow damage: %w", from, extent.End.Offset-1, id, ErrUnverified)
+			}
 			records, err = readStore(stores, store.Name{Log: manifest.Log, Generation: generation}, extent, from)
 		}
 	}

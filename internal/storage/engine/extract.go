@@ -17,7 +17,7 @@ const (
 	// replayChunkBytes bounds one read of replayEntries.
 	replayChunkBytes = 1 << 20
 	// replayedGeneration names the store that ExtractRecords writes. No replica's store reaches it.
-	replayedGeneration = math.MaxUint32
+	replayedGeneration = store.FirstRunGeneration - 1
 )
 
 // FindReplayedOffset returns the next offset that the replica of log id has if all its durable entries commit. The log
@@ -130,7 +130,7 @@ func (t *logTable) loadDurableState(id ids.LogID) (appliedState, error) {
 }
 
 // syncClosedStores makes the stores of log id durable. It returns their extents by generation, and the keys of state.
-// It also copies the unlinked runs of a store without a checkpoint to destination, because no index leads a read to them.
+// It also copies the unlinked runs of a store without a checkpoint to destination, and leaves them out of its extent.
 func (e *Engine) syncClosedStores(
 	id ids.LogID, state *appliedState, destination *store.Directory,
 ) (map[uint64]store.Extent, []sequencer.Key, error) {
@@ -159,7 +159,7 @@ func (e *Engine) syncClosedStores(
 		extents[generation] = opened.Extent()
 		err = e.syncStore(opened)
 		if err == nil && !state.coversStore(name) {
-			err = copyUnlinkedRuns(opened, destination, unlinkedExtents)
+			extents[generation], err = copyUnlinkedRuns(opened, destination, unlinkedExtents)
 		}
 		opened.Close()
 		if err != nil {

@@ -21,7 +21,7 @@ type UnlinkedRecords struct {
 func findUnlinkedRecords(source *store.Store, fromOffset uint64) (UnlinkedRecords, error) {
 	runs, err := source.ListUnlinkedRuns()
 	runs = slices.DeleteFunc(runs, func(run store.Run) bool { return run.End.Offset <= fromOffset })
-	return UnlinkedRecords{source: source, runs: runs, firstGeneration: replayedGeneration + 1}, err
+	return UnlinkedRecords{source: source, runs: runs, firstGeneration: store.FirstRunGeneration}, err
 }
 
 // FindUnlinkedRecords returns the runs of the open log id that have records from fromOffset on. Later appends to the log
@@ -54,13 +54,19 @@ func (u UnlinkedRecords) CopyTo(destination *store.Directory) error {
 	return nil
 }
 
-// copyUnlinkedRuns copies the runs of source to destination, and adds them to the extents of earlier calls.
-func copyUnlinkedRuns(source *store.Store, destination *store.Directory, extents map[uint64]store.Extent) error {
+// copyUnlinkedRuns copies the runs of source to destination, and adds them to the extents of earlier calls. It returns
+// the extent of source without them.
+func copyUnlinkedRuns(source *store.Store, destination *store.Directory, extents map[uint64]store.Extent) (store.Extent, error) {
+	linked := source.Extent()
 	records, err := findUnlinkedRecords(source, 0)
+	if err != nil || len(records.runs) == 0 {
+		return linked, err
+	}
+	linked.End, err = source.FindLinkedEnd()
 	if err != nil {
-		return err
+		return linked, err
 	}
 	records.firstGeneration += uint64(len(extents))
 	maps.Copy(extents, records.Extents())
-	return records.CopyTo(destination)
+	return linked, records.CopyTo(destination)
 }

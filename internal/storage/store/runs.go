@@ -11,6 +11,9 @@ import (
 	"slices"
 )
 
+// FirstRunGeneration and all higher generations name the copies of unlinked runs in an archive.
+const FirstRunGeneration = 1 << 32
+
 // Run is a run of valid frames in the file of one segment. After an invalid frame, Start.Timestamp is a lower bound.
 type Run struct {
 	Extent
@@ -176,6 +179,17 @@ func (s *Store) ListUnlinkedRuns() (unlinked []Run, err error) {
 		unlinked = append(unlinked, runs...)
 	}
 	return slices.DeleteFunc(unlinked, func(run Run) bool { return slices.Contains(connected, run.Start) }), nil
+}
+
+// FindLinkedEnd returns the end of the frames that the hash chain links to the start of the last segment that has any.
+// It is below the end of a store whose extent FindExtent has taken from an unlinked run.
+func (s *Store) FindLinkedEnd() (Position, error) {
+	end := s.Extent().End
+	v, err := s.getView(end, func(p Position) bool { return p.Byte >= end.Byte })
+	if err != nil {
+		return end, err
+	}
+	return v.findRunEnd(v.start, v.limit)
 }
 
 // CopyRun durably writes a result of ListUnlinkedRuns to the new store called name in destination.

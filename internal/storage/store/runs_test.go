@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // openWithoutCheckpoint returns a store whose only segment begins at start and has data, and the end of its inspection.
@@ -117,10 +116,12 @@ func TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream(t *testing.T) {
 		s, inspectedEnd := openWithoutCheckpoint(t, Position{}, testCase.data)
 		require.NoError(t, s.AttachUnconnected())
 		require.Zero(t, s.Extent().End)
-		knownbug.ExpectFailure(t, "foreign-frames", func(t require.TestingT) { require.Zero(t, inspectedEnd) })
 
 		inspected, err := s.directory.Inspect(s.name, Extent{End: inspectedEnd})
 		require.NoError(t, err)
+		linkedEnd, err := inspected.FindLinkedEnd()
+		require.NoError(t, err)
+		require.Zero(t, linkedEnd)
 		_, err = inspected.Verify(Position{}, inspectedEnd, make([]byte, vfs.BlockBytes))
 		require.ErrorIs(t, err, ErrCorrupt)
 		_, err = inspected.Repair(Chunk{Frames: testCase.stream}, inspectedEnd)

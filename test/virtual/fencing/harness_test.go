@@ -155,7 +155,7 @@ func (f fixture) exportArchives(log string) (exports [][]string) {
 		}
 		var values []string
 		for request := (&weirv1.ReadArchiveRequest{
-			Node: archive.Node, Id: archive.Id,
+			Node: archive.Node, Id: archive.Id, IncludeUnverified: true,
 		}); request.From < archive.NextOffset; {
 			response, err := f.Admin().ReadArchive(f.newContext(callTimeout), request)
 			require.NoError(f.t, err)

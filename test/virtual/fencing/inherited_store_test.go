@@ -57,7 +57,7 @@ func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
 }
 
 // previewAfterDamage stores two appends, removes the WAL, flips a bit at each of fileOffsets of the segment, and
-// returns the next offset of a recovery.
+// returns the end of the unverified records in the preview of a recovery.
 func (f fixture) previewAfterDamage(fileOffsets ...int64) uint64 {
 	holder := f.createUnreplicatedLog()
 	f.appendValues(holder, unreplicatedLog, "later")
@@ -73,7 +73,8 @@ func (f fixture) previewAfterDamage(fileOffsets ...int64) uint64 {
 		}
 	}
 	preview, _ := holder.Admin.RecoverLog(f.t.Context(), &weirv1.RecoverLogRequest{Log: unreplicatedLog})
-	return preview.GetNextOffset()
+	require.Zero(f.t, preview.GetNextOffset())
+	return preview.GetUnverifiedNextOffset()
 }
 
 func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
@@ -190,7 +191,8 @@ func TestArchiveOfAnInheritedStoreHasTheRecordsAfterDestroyedFrames(t *testing.T
 		archives := f.listArchives()
 		require.Len(t, archives, 2)
 		for _, archive := range archives {
-			page, err := f.Admin().ReadArchive(t.Context(), &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, From: 3})
+			request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, From: 3, IncludeUnverified: true}
+			page, err := f.Admin().ReadArchive(t.Context(), request)
 			require.NoError(t, err)
 			require.Equal(t, values[2:], listValues(page.Records))
 		}

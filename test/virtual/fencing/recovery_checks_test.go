@@ -69,13 +69,14 @@ func TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment(t *testing.T
 				request := &weirv1.RecoverLogRequest{Log: unreplicatedLog}
 				preview, err := holder.Admin.RecoverLog(t.Context(), request)
 				require.NoError(t, err)
-				require.EqualValues(t, 1+testCase.recordCount, preview.NextOffset)
+				require.EqualValues(t, 1+testCase.recordCount, preview.GetUnverifiedNextOffset())
 				require.ErrorContains(t, f.tryRecovery(holder, unreplicatedLog), "could not be verified or repaired")
 
 				request.Confirm, request.FromNode = true, holder.Name
 				response, err := holder.Admin.RecoverLog(f.newContext(time.Minute), request)
 				require.NoError(t, err)
 				require.LessOrEqual(t, response.NextOffset, uint64(1))
+				require.Equal(t, response.NextOffset, preview.NextOffset)
 				f.appendValues(holder, unreplicatedLog, "later")
 			})
 		})

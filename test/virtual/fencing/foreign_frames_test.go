@@ -1,0 +1,90 @@
+package fencing
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// tearRecordWithAFrame leaves the first two of the returned replicas without a WAL, and with a torn record at offset 3
+// whose value holds a frame for offset 9. The record at offset 2 is destroyed too. The third replica ends at offset 1.
+func (f fixture) tearRecordWithAFrame() []*virtual.Node {
+	replicas := f.FindReplicas(testLog)
+	time.Sleep(checkpointTime)
+	replicas[2].Stop()
+	value, _ := store.AppendFrame([]byte(strings.Repeat("x", 10_000)), store.Position{Offset: 9}, store.Batch{
+		Timestamp: time.Now().Add(time.Hour).UnixNano(), RecordCount: 1,
+		Records: record.Append(nil, record.Record{Value: []byte("foreign")}),
+	})
+	f.appendWithoutKey("linked")
+	f.appendWithoutKey(createLargeValues()[0])
+	f.appendWithoutKey(string(value))
+	time.Sleep(checkpointTime)
+	f.loseWALs(replicas[:2]...)
+	for _, node := range replicas[:2] {
+		f.destroyBlocks(node, firstBoundaryBlock)
+	}
+	replicas[2].Start()
+	time.Sleep(healTime)
+	return replicas
+}
+
+// requireUnverifiedFrame checks that archive has expectedValues, and returns the foreign frame only on request.
+func (f fixture) requireUnverifiedFrame(archive *weirv1.Archive, expectedValues ...string) {
+	var values []string
+	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}
+	page, err := f.Admin().ReadArchive(f.t.Context(), request)
+	for ; len(page.GetRecords()) > 0; page, err = f.Admin().ReadArchive(f.t.Context(), request) {
+		values = append(values, listValues(page.Records)...)
+		request.From = page.Records[len(page.Records)-1].Offset + 1
+	}
+	require.Equal(f.t, expectedValues, values)
+	require.Error(f.t, err)
+
+	request.From = 9
+	_, err = f.Admin().ReadArchive(f.t.Context(), request)
+	require.Equal(f.t, codes.FailedPrecondition, status.Code(err), "err=%v", err)
+	request.IncludeUnverified = true
+	page, err = f.Admin().ReadArchive(f.t.Context(), request)
+	require.NoError(f.t, err)
+	require.Equal(f.t, []string{"foreign"}, listValues(page.Records))
+}
+
+func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.tearRecordWithAFrame()
+		preview, err := replicas[2].Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, preview.NextOffset)
+		require.EqualValues(t, 10, preview.GetUnverifiedNextOffset())
+	})
+}
+
+func TestArchiveDoesNotExportAFrameInsideATornRecord(t *testing.T) {
+	for survivorIndex, expectedValues := range map[int][]string{0: nil, 2: {"linked"}} {
+		t.Run(fmt.Sprintf("survivorIndex=%d", survivorIndex), func(t *testing.T) {
+			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+				replicas := f.tearRecordWithAFrame()
+				request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[survivorIndex].Name, Confirm: true}
+				_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
+				require.NoError(t, err)
+				time.Sleep(healTime)
+				archives := f.listArchives()
+				require.Len(t, archives, 2)
+				for _, archive := range archives {
+					f.requireUnverifiedFrame(archive, expectedValues...)
+				}
+			})
+		})
+	}
+}
