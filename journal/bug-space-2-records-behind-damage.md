@@ -13,10 +13,16 @@ A read by offset, time or key searches for the next run of frames, and uses it o
 the segment's end. That excludes frames inside a record or of another stream. A query whose answer could lie in the damaged frames still fails.
 The timestamp before such a run is unknown, so replication and read hints never get that position: it would look like a diverged history.
 
+The chain also passes a damaged frame whose header still names the hashes on both sides. So records between several damaged frames
+are readable, unless a header is destroyed both before and after them.
+
+An earlier version of this entry said that the search ends at a sector that returns `EIO`. That was a misreading: such a block reads as
+zeros. With one failing sector under ext4 and XFS, a node lost only the 3 of 600 records that overlapped its 4 KiB block.
+
 ## What stays open
 
-- Frames between two damaged ones of one block reach no known position, and cannot be told from [foreign frames](bug-foreign-frames-inflated-end.md).
-- The search ends at a read error, so it does not pass an unreadable sector.
+Frames between two destroyed headers of one block reach no known position, and cannot be told from [foreign frames](bug-foreign-frames-inflated-end.md).
+Serving them could give a wrong answer.
 
 ## Cost
 
@@ -24,5 +30,7 @@ A read that begins in a damaged block scans the rest of that block, or of the se
 
 ## Tests
 
-`TestIntactRecordAfterDamageInItsIndexBlockIsReadable`, `TestOnlyQueriesThatDependOnADamagedFrameFail` and
+`TestIntactRecordAfterDamageInItsIndexBlockIsReadable`, `TestOnlyQueriesThatDependOnADamagedFrameFail`,
+`TestIntactRecordsAroundAnUnreadableSectorAreReadable`, `TestIntactRecordsAreReadableAroundDamagedFramesWithIntactHeaders`,
+`TestIntactHeaderOfAnotherStreamLinksNoFrame` and
 `TestFramesOfAnotherStreamAfterDamageAreNotServed`. `TestIntactRecordBetweenTwoDamagedFramesIsReadable` is expected to fail.

@@ -80,6 +80,13 @@ func (f frame) end(start Position) Position {
 	}
 }
 
+// computeUnverifiedEnd is end for the header of a damaged frame. It keeps start.Timestamp, as a lower bound.
+func (f frame) computeUnverifiedEnd(start Position) Position {
+	return Position{
+		Byte: start.Byte + getFrameSize(f), Offset: start.Offset + uint64(f.recordCount()), Timestamp: start.Timestamp, Hash: f.hash(),
+	}
+}
+
 // getFrameSize returns the unverified size of the frame that begins buffer. If buffer is shorter than a
 // header, or the recorded size is, it returns the size of a header.
 func getFrameSize(buffer []byte) uint64 {

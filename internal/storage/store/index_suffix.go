@@ -30,7 +30,7 @@ func (v view) rebuildSuffix(invalid Position) *rebuiltIndex {
 			return extended
 		}
 	}
-	if start, found := v.findRunEndingAt(invalid, v.recentStart); found {
+	if start, found := v.findRunEndingAt(invalid, v.recentStart, false); found {
 		if rebuilt, err := v.extendSuffix(&rebuiltIndex{start: start, end: start}); err == nil {
 			return rebuilt
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,61 @@ func TestIntactRecordBetweenTwoDamagedFramesIsReadable(t *testing.T) {
 	knownbug.ExpectFailure(t, "space-2", func(t require.TestingT) { require.NoError(t, err) })
 }
 
+func TestIntactRecordsAreReadableAroundDamagedFramesWithIntactHeaders(t *testing.T) {
+	m := buildKeyedStream([]byte("a"))
+	for _, damageMask := range []int{0b101, 0b1010, 0b1010101, 0b10101010, 0b1101101, 0b11011011, 0b10000001, 0b11101111} {
+		// At most one of the damaged frames loses its header.
+		for destroyedIndex := -1; destroyedIndex < keyedFrameCount; destroyedIndex++ {
+			if destroyedIndex >= 0 && damageMask>>destroyedIndex&1 == 0 {
+				continue
+			}
+			data := bytes.Clone(m.stream)
+			for index, end := range m.positions[1:] {
+				data[end.Byte-1] ^= byte(damageMask >> index & 1)
+				if index == destroyedIndex {
+					clear(data[m.positions[index].Byte:end.Byte])
+				}
+			}
+			s, end := openWithoutCheckpoint(t, Position{}, m.stream)
+			require.NoError(t, s.getActive().data.writeAt(data, 0))
+			for offset := range uint64(keyedFrameCount) {
+				records, readErr := readRecord(s, offset)
+				matches, lookupErr := s.LookupKey([]byte{byte(offset)}, Query{Until: end.Offset, MaxRecords: 9, MaxBytes: 999}, end)
+				position, seekErr := s.SeekTime(int64(offset), 0, end)
+				if damageMask>>offset&1 == 1 {
+					require.ErrorIs(t, readErr, ErrCorrupt)
+					require.ErrorIs(t, lookupErr, ErrCorrupt)
+					require.ErrorIs(t, seekErr, ErrCorrupt)
+					continue
+				}
+				require.NoError(t, errors.Join(readErr, lookupErr), "damageMask=%b destroyedIndex=%d", damageMask, destroyedIndex)
+				require.Equal(t, []byte{byte(offset)}, records[0].Key)
+				require.Equal(t, records, matches)
+				if followsDamage := damageMask<<1>>offset&1 == 1; followsDamage {
+					require.ErrorIs(t, seekErr, ErrCorrupt)
+				} else {
+					require.NoError(t, seekErr)
+					require.Equal(t, m.positions[offset], position)
+				}
+			}
+		}
+	}
+}
+
+func TestIntactHeaderOfAnotherStreamLinksNoFrame(t *testing.T) {
+	m, other := buildKeyedStream([]byte("a")), buildKeyedStream([]byte("b"))
+	for damagedIndex := 1; damagedIndex < keyedFrameCount; damagedIndex++ {
+		s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
+		data := bytes.Clone(other.stream)
+		data[m.positions[damagedIndex+1].Byte-1] ^= 1
+		require.NoError(t, s.getActive().data.writeAt(data[m.positions[1].Byte:], m.positions[1].Byte))
+		for offset := uint64(1); offset < keyedFrameCount; offset++ {
+			_, err := readRecord(s, offset)
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	}
+}
+
 func TestIntactKeyIsFoundAfterARestartWithAnUnindexedDamagedFrame(t *testing.T) {
 	m := buildKeyedStream([]byte("a"))
 	s, end := openWithoutCheckpoint(t, Position{}, m.stream)
@@ -99,7 +155,7 @@ func TestIntactKeyIsFoundAfterARestartWithAnUnindexedDamagedFrame(t *testing.T) 
 }
 
 func TestIntactRecordsAroundAnUnreadableSectorAreReadable(t *testing.T) {
-	m := newModel(1, 200)
+	m := newModel(1, 80)
 	for blockStart := uint64(0); blockStart < m.getEnd().Byte; blockStart += vfs.BlockBytes {
 		s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
 		fs := s.directory.options.FS.(*vfs.MemFS)

@@ -2,8 +2,8 @@ package store
 
 // This file finds the valid frames that follow an invalid one. A run is a sequence of frames that the hash chain links.
 // Nothing links a run to the frames before destroyed ones, so it could also be the content of a record, or of another log
-// in a file that v0.2.0 reused. A run is therefore served only if its hash chain reaches a known position of the stream.
-// Any other run joins the stream only through Repair, and is otherwise only copied.
+// in a file that v0.2.0 reused. A run is therefore served only if its hash chain reaches a known position of the stream,
+// possibly through the intact headers of damaged frames. Any other run joins the stream only through Repair, and is otherwise only copied.
 
 import (
 	"errors"
@@ -83,9 +83,8 @@ func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (star
 			}
 			if isInvalidFrame {
 				// If only the content is damaged, the header leads past any frame inside its records.
-				start.Byte += getFrameSize(header)
-				start.Offset = invalid.Offset + uint64(header.recordCount())
-				start.Hash = header.hash()
+				start = header.computeUnverifiedEnd(invalid)
+				start.Timestamp = linkedEnd.Timestamp
 			}
 			// Each record takes at least one byte.
 			if start.Offset <= linkedEnd.Offset || start.Offset-linkedEnd.Offset > start.Byte-linkedEnd.Byte {
@@ -99,8 +98,9 @@ func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (star
 	return start, false, nil
 }
 
-// findLinkedRun returns the start of the run after the invalid frame at position invalid whose hash chain reaches the
-// next known position of v, which proves that its frames belong to the stream. start.Timestamp is a lower bound.
+// findLinkedRun returns the start of the first run after the invalid frame at position invalid whose hash chain reaches
+// invalid or the next known position of v, which proves that its frames belong to the stream.
+// start.Timestamp is a lower bound.
 func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
 	if v.store.isInspection {
 		return start, false // Its end may come from an unlinked run.
@@ -112,7 +112,29 @@ func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
 			known = position
 		}
 	}
-	return v.findRunEndingAt(invalid, known)
+	if next, isLinked := v.followHeaders(invalid, known); isLinked && next != known {
+		return next, true
+	}
+	return v.findRunEndingAt(invalid, known, true)
+}
+
+// followHeaders passes the damaged frames from position invalid on while their headers continue the hash chain. It
+// returns the start of the next valid frame, whose Timestamp is a lower bound, or known if the chain gets there first.
+func (v view) followHeaders(invalid, known Position) (next Position, isLinked bool) {
+	for next = invalid; !isLinked && next.Byte < known.Byte; {
+		data, err := v.readAt(make([]byte, frameHeaderSize), next.Byte-v.start.Byte)
+		header := frame(data)
+		if err != nil || len(header) < frameHeaderSize || header.previousHash() != next.Hash || header.offset() != next.Offset {
+			return invalid, false
+		}
+		next = header.computeUnverifiedEnd(next)
+		if next.Byte == known.Byte {
+			return known, next.Hash == known.Hash && next.Offset == known.Offset
+		}
+		// After an error, the next header decides.
+		isLinked, _ = v.hasFrameAt(next, known.Byte)
+	}
+	return next, isLinked
 }
 
 func (s *Store) reportDamage() {
@@ -121,8 +143,9 @@ func (s *Store) reportDamage() {
 	}
 }
 
-// findRunEndingAt is findLinkedRun for the position known, which is on the stream.
-func (v view) findRunEndingAt(invalid, known Position) (start Position, found bool) {
+// findRunEndingAt returns the start of the first run after position invalid whose hash chain reaches known. With
+// followsHeaders, that chain may pass further damage.
+func (v view) findRunEndingAt(invalid, known Position, followsHeaders bool) (start Position, found bool) {
 	for end := invalid; end != known; {
 		var err error
 		start, found, err = v.findAdjacentRun(invalid, end, known.Byte)
@@ -131,6 +154,13 @@ func (v view) findRunEndingAt(invalid, known Position) (start Position, found bo
 		}
 		if found {
 			end, err = v.findRunEnd(start, known.Byte)
+		}
+		for found && followsHeaders && err == nil {
+			next, isLinked := v.followHeaders(end, known)
+			if !isLinked {
+				break
+			}
+			end, err = v.findRunEnd(next, known.Byte)
 		}
 		if !found || err != nil {
 			return start, false

@@ -169,6 +169,9 @@ func (s *Store) resumeSeek(invalid, limit Position, past isPast, damageErr error
 	if past(damageEnd) {
 		return invalid, s.explainError(damageErr, v)
 	}
+	if errors.Is(err, ErrCorrupt) {
+		return s.resumeSeek(target, limit, past, err)
+	}
 	return target, s.explainError(err, v)
 }
 
