@@ -1,4 +1,4 @@
-# journal-24: an overload of large appends reaches quiet logs (open)
+# journal-24: an overload of large appends reaches quiet logs
 
 Found by a stress test. One client offers 156 MB/s in appends of 1 MB to 200 logs, on three nodes with disks of 100 MB/s. Another sends
 4 appends/s of 1 KiB to each of 500 other logs, which should miss under 1%.
@@ -19,12 +19,22 @@ The full size took over 7 GB of memory, and was abandoned.
 
 ## Cause
 
-Not established. The quiet logs' first refusal was "the log's backlog is at its limit", so it came from the replicas' credit, which unlike
-admission does not rank logs by their load. The budget for payloads that wait for the WAL is the first suspect. One node also counted 53 elections
-and 310 transfers in 22 s, and the quiet logs had more timeouts than refusals in that run.
-
-The undiagnosed refusals in [the final check](final-check.md) were not examined.
+The leaders of all nodes fill a node's budget for payloads that wait for the WAL, and together they may admit more than that. The budget's threshold
+limits what one log holds, but 200 logs with one large entry each used it up. Every log on the node then lacked credit.
 
 ## Fix
 
-None was tried. There is no test, because no affordable case misses the limit in every run.
+The last eighth of the budget is given out in small parts, as that of the backlog already was. On real processes the quiet logs missed 4.0% before, 1.1 and 3.2% with only
+the fixes of [hand-overs](bug-journal-15-slow-fsyncs-everywhere.md), and 0.06, 0.004 and 0.01% with both. None of those last misses was a refusal.
+
+The undiagnosed refusals in [the final check](final-check.md) were not examined.
+
+## Cost
+
+Large appends get seven eighths of the budget. The busy logs had 1,073 to 1,155 acknowledgements and 18 to 111 timeouts, against 1,134 to 1,195 and 5 to 58,
+in three runs each on a loaded machine.
+
+## Tests
+
+`TestLargeUndurableEntriesLeaveCreditForQuietLogs`, and `TestLargeAppendsThatFillTheWALBudgetSpareQuietLogs` in virtual time, where slow fsyncs fill the budget
+cheaply. Its quiet logs miss 16 to 17% without the fixes.

@@ -117,7 +117,14 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 		return a.pool.budgets[resource] - a.used[resource]
 	}
 	free := a.pool.budgets[resource] - a.deltaBuffer.getUsedBytes(a.pool, resource)
-	return min(free, payloadThreshold.ComputeLimit(free)-a.used[resource])
+	if resource != Undurable {
+		return min(free, payloadThreshold.ComputeLimit(free)-a.used[resource])
+	}
+	// The leaders of all nodes fill this budget, so no node's admission keeps a part of it for quiet logs. Neither does
+	// payloadThreshold, if many logs hold one large entry each.
+	ordinaryFree := free - a.pool.budgets[resource]/headroomDivisor
+	ordinaryBytes := min(ordinaryFree, payloadThreshold.ComputeLimit(ordinaryFree)-a.used[resource])
+	return max(ordinaryBytes, headroomThreshold.ComputeLimit(free)-a.used[resource])
 }
 
 // getThreshold returns the backlog up to which a leader may propose. That is what is free in the pool, except for a

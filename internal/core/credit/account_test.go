@@ -147,3 +147,23 @@ func TestCloseReturnsEverything(t *testing.T) {
 		require.Zero(t, pool.UsedBytes(resource))
 	}
 }
+
+func TestLargeUndurableEntriesLeaveCreditForQuietLogs(t *testing.T) {
+	pool := createTestPool()
+	limits := pool.Limits()
+	busyAccounts := createAccounts(pool, 200)
+	for i := range busyAccounts {
+		if account := &busyAccounts[i]; account.FollowerCredit(false, NoReserve).Bytes >= 1<<20 {
+			account.SetUsed(Undurable, 1<<20)
+		}
+	}
+	require.GreaterOrEqual(t, pool.UsedBytes(Undurable), limits.UndurableBytes*3/4)
+	const quietBytes int64 = 4 << 10
+	quietAccounts := createAccounts(pool, 1000)
+	for i := range quietAccounts {
+		require.GreaterOrEqual(t, quietAccounts[i].LeaderCredit().Bytes, quietBytes)
+		require.GreaterOrEqual(t, quietAccounts[i].FollowerCredit(false, NoReserve).Bytes, quietBytes)
+		quietAccounts[i].SetUsed(Undurable, quietBytes)
+	}
+	require.LessOrEqual(t, pool.UsedBytes(Undurable), limits.UndurableBytes)
+}
