@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 // expectMissedAppends requires correct histories of runCase, and marks missed appends as the bug with bugID. The order
@@ -27,27 +28,61 @@ func expectMissedAppends(t *testing.T, bugID string, options Options, runCase fu
 	knownbug.ExpectFailure(t, bugID, func(t require.TestingT) { require.False(t, hasMissed, "appends were missed") })
 }
 
+func moveLeaderOnSlowDisks(t *testing.T, c *Cluster) *loadgen.Result {
+	load := loadgen.Config{Logs: 1, Rate: 100, RecordBytes: 100, Duration: 20 * time.Second, Verify: true}
+	waitForResult := c.StartLoad(load)
+	replicas := c.FindReplicas(load.FormatLogName(0))
+	for _, node := range c.Nodes {
+		node.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
+	}
+	time.Sleep(3 * time.Second)
+	_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{
+		Log: load.FormatLogName(0), FromNode: replicas[0].Name, ToNode: c.ListOthers(replicas...)[0].Name,
+	})
+	require.NoError(t, err)
+	return waitForResult()
+}
+
+func hangLeaderBesideSlowFollowers(_ *testing.T, c *Cluster) *loadgen.Result {
+	waitForResult := c.StartLoad(loadgen.Config{
+		Logs: 12, Rate: 500, RecordBytes: 100, Duration: 18 * time.Second, Verify: true,
+	})
+	time.Sleep(2 * time.Second)
+	c.Nodes[1].Disk.SetSpeed(disk.Speed{SyncLatency: 300 * time.Millisecond})
+	time.Sleep(2 * time.Second)
+	c.Network.SetInterface(c.Nodes[2].Name, network.Conditions{Delay: 100 * time.Millisecond}, network.Conditions{})
+	time.Sleep(4 * time.Second) // The first node now leads every log.
+	c.Nodes[0].Disk.SetSpeed(disk.Speed{SyncLatency: time.Minute})
+	time.Sleep(12 * time.Second)
+	c.Nodes[0].Disk.SetSpeed(disk.DefaultSpeed)
+	return waitForResult()
+}
+
 func TestMovingALeaderOnEquallySlowDisksMissesNoAppend(t *testing.T) {
 	t.Parallel()
-	expectMissedAppends(t, "journal-15", Options{NodeCount: 4}, func(t *testing.T, c *Cluster) *loadgen.Result {
-		load := loadgen.Config{Logs: 1, Rate: 100, RecordBytes: 100, Duration: 20 * time.Second, Verify: true}
-		waitForResult := c.StartLoad(load)
-		replicas := c.FindReplicas(load.FormatLogName(0))
-		for _, node := range c.Nodes {
-			node.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
+	expectMissedAppends(t, "journal-15", Options{NodeCount: 4}, moveLeaderOnSlowDisks)
+}
+
+func TestHandoverToSlowFollowersMissesNoAppend(t *testing.T) {
+	t.Parallel()
+	expectMissedAppends(t, "handover-1", Options{}, hangLeaderBesideSlowFollowers)
+}
+
+// The disk hangs in second 8, and the hand-over starts in second 9.
+func TestAppendsAfterAHandoverToSlowFollowersDoNotMiss(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		for _, interval := range hangLeaderBesideSlowFollowers(t, c).Seconds[11:] {
+			require.Zero(t, interval.CountMissed(), "second=%d", interval.Second)
 		}
-		time.Sleep(3 * time.Second)
-		_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{
-			Log: load.FormatLogName(0), FromNode: replicas[0].Name, ToNode: c.ListOthers(replicas...)[0].Name,
-		})
-		require.NoError(t, err)
-		return waitForResult()
 	})
 }
 
-func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
+// Most runs miss nothing. The limit allows for what remains of journal-23: refusals before the verdict on the disks, and
+// a hand-over at the end of the catch-up.
+func TestSlowDiskDuringAnotherNodesCatchUpCausesNoLastingMisses(t *testing.T) {
 	t.Parallel()
-	expectMissedAppends(t, "journal-23", Options{}, func(t *testing.T, c *Cluster) *loadgen.Result {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
 		restarted, slow := c.Nodes[0], c.Nodes[1]
 		waitForResult := c.StartLoad(loadgen.Config{
 			Logs: 12, Rate: 100, RecordBytes: 4096, Duration: 18 * time.Second, Verify: true,
@@ -59,6 +94,6 @@ func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 		time.Sleep(60 * time.Millisecond) // The node opens its WAL at full speed.
 		restarted.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1e6})
 		slow.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
-		return waitForResult()
+		require.Less(t, waitForResult().CountMissed(), int64(100))
 	})
 }

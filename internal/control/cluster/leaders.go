@@ -111,7 +111,7 @@ func (s *session) listPeerSuspicions() map[uint32]int64 {
 func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 	report := &clusterv1.LeaderReport{
 		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,
-		CurrentVoters: []uint64{uint64(status.ID)},
+		CurrentVoters: []uint64{uint64(status.ID)}, TransferSlow: status.IsTransferSlow,
 	}
 	configuration := status.Configuration
 	if !configuration.IsJoint() && len(configuration.Learners) == 0 &&

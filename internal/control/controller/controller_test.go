@@ -339,6 +339,22 @@ func TestLeadersReturnOnlyAfterTheHoldDown(t *testing.T) {
 	require.InEpsilon(t, 100, m.sumLeaderLoad(1), 0.15)
 }
 
+func TestBalancingWaitsWhileTransfersAreSlow(t *testing.T) {
+	m := newModel(t, 3, 1, 30)
+	m.slow[1] = true
+	m.run(time.Minute)
+	for _, log := range m.logs {
+		log.appendsPerSecond = 100
+	}
+	m.slow[1], m.isTransferSlow = false, true
+	m.run(3 * time.Minute)
+	require.Zero(t, m.sumLeaderLoad(1))
+
+	m.isTransferSlow = false
+	m.run(time.Minute)
+	require.Positive(t, m.sumLeaderLoad(1))
+}
+
 func TestBalancingBacksOffWhenReplicasUndoItsTransfers(t *testing.T) {
 	m := newModel(t, 3, 1, 3)
 	m.slow[1], m.hidesSlowness = true, true

@@ -176,7 +176,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 // canBalanceLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
 func (r *round) canBalanceLeader(log *logHistory) bool {
 	return log.report != nil && len(log.rollbackNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
-		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog
+		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog && !log.report.TransferSlow
 }
 
 func (r *round) hasLeaderImbalance(medianLoad, margin float64) bool {

@@ -33,6 +33,8 @@ type model struct {
 	baselines  map[ids.NodeID]*ReportBaseline
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
+	// isTransferSlow is reported for every log.
+	isTransferSlow bool
 	// unreachable nodes replicate, but do not answer the controller.
 	unreachable      map[ids.NodeID]bool
 	nodeWithArchives ids.NodeID
@@ -140,7 +142,9 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 		log.leader = log.voters[slices.IndexFunc(log.voters, canLead)].Node()
 	}
 	log.commitIndex += log.appendsPerSecond
-	report := &clusterv1.LeaderReport{LogId: uint64(entry.ID), CommitIndex: uint64(log.commitIndex)}
+	report := &clusterv1.LeaderReport{
+		LogId: uint64(entry.ID), CommitIndex: uint64(log.commitIndex), TransferSlow: m.isTransferSlow,
+	}
 	for _, voter := range log.voters {
 		if !isWaiting {
 			report.SettledVoters = append(report.SettledVoters, uint64(voter))

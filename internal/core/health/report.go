@@ -90,11 +90,21 @@ func (t Table) Find(node ids.NodeID) Report {
 	return Report{State: Failed, Cause: CauseNetwork}
 }
 
-// FindSyncLatency returns the SyncLatency of the median node, which is what a typical quorum waits for.
+// FindSyncLatency returns the SyncLatency of the median node, which is what a typical quorum waits for. A disk
+// that is degraded by a queue, such as that of a catch-up, spares a quorum the highest SyncLatency only if its whole
+// group commits are shorter.
 func (t Table) FindSyncLatency() time.Duration {
+	var maxLatency time.Duration
+	for _, report := range t {
+		maxLatency = max(maxLatency, report.SyncLatency)
+	}
 	latencies := make([]time.Duration, 0, len(t))
 	for _, report := range t {
-		latencies = append(latencies, report.SyncLatency)
+		latency := report.SyncLatency
+		if report.Cause == CauseFsync {
+			latency = max(latency, min(report.FsyncDelay, maxLatency))
+		}
+		latencies = append(latencies, latency)
 	}
 	if len(latencies) == 0 {
 		return 0

@@ -11,7 +11,7 @@
 //
 // There are no periodic heartbeats. A node-level failure detector reports suspected nodes and lost
 // messages, and a timer runs only while a response is outstanding, so an idle log costs nothing. Such a timer
-// is extended by Host.QueueDelay.
+// is extended by Host.QueueDelay, and by Host.FsyncDelay if the response needs a write.
 //
 // A follower advertises credit and accepts only the prefix of an append that fits. A follower that is far
 // behind is paused, and pulls a snapshot from any replica, outside this package.

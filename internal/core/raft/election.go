@@ -103,8 +103,7 @@ func (r *Raft) flushElection() {
 	if e.isVotePending && r.writes.isStateDurable() {
 		e.isVotePending = false
 		r.sendBallot(MessageVoteResponse, r.vote, e.voteFlags, r.term, 0)
-		e.graceUntil = r.now + r.options.ElectionTimeout
-		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+		r.startGracePeriod()
 	}
 	switch {
 	case r.role == RoleCandidate:
@@ -122,6 +121,13 @@ func (r *Raft) flushElection() {
 	}
 }
 
+// startGracePeriod keeps this replica from disturbing the candidate that it supports, whose election waits for writes.
+func (r *Raft) startGracePeriod() {
+	durableTime := r.now + r.computeQuorumWriteDelay()
+	r.election.graceUntil = durableTime + r.options.ElectionTimeout
+	r.election.deadline = durableTime + r.randomize(r.options.ElectionTimeout)
+}
+
 func (r *Raft) tickElection() {
 	e := &r.election
 	if r.now < e.deadline {
@@ -132,7 +138,7 @@ func (r *Raft) tickElection() {
 		return
 	}
 	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
-	if r.role == RoleCandidate && r.now-2*queueDelay < e.expiry && !r.hasLost() {
+	if r.role == RoleCandidate && r.now-2*queueDelay-r.computeQuorumWriteDelay() < e.expiry && !r.hasLost() {
 		r.requestBallots(MessageVote, r.term, FlagRepeated)
 		return
 	}

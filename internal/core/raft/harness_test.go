@@ -21,6 +21,8 @@ type testCluster struct {
 	queue    []Message
 	// queueDelay is what every node reports as its Host.QueueDelay.
 	queueDelay time.Duration
+	// fsyncDelays has the results of Host.FsyncDelay.
+	fsyncDelays map[ids.NodeID]time.Duration
 	// filter drops the messages for which it returns false.
 	filter func(*Message) bool
 }
@@ -253,3 +255,5 @@ func (r *testReplica) HasFailed(node ids.NodeID) bool { return r.failedNodes[nod
 func (r *testReplica) IsSuspected(node ids.NodeID) bool { return r.suspects[node] }
 
 func (r *testReplica) QueueDelay(ids.NodeID) time.Duration { return r.cluster.queueDelay }
+
+func (r *testReplica) FsyncDelay(node ids.NodeID) time.Duration { return r.cluster.fsyncDelays[node] }

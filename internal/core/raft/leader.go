@@ -159,8 +159,12 @@ func (r *Raft) TransferLeadership(now time.Duration, target ids.ReplicaID) error
 	r.leading.transferee = target
 	r.leading.timeoutNowSent = false
 	p.probeDue = p.probeDue || p.match < r.log.last
-	r.leading.transferDeadline = now + r.options.TransferTimeout
+	r.resetTransferDeadline()
 	return nil
+}
+
+func (r *Raft) resetTransferDeadline() {
+	r.leading.transferDeadline = r.now + r.options.TransferTimeout + r.computeQuorumWriteDelay()
 }
 
 // Transferee returns the target of the running leadership transfer, or 0.
@@ -220,6 +224,8 @@ func (r *Raft) flushLeader() {
 	if p := r.findFollower(r.leading.transferee); p != nil && !r.leading.timeoutNowSent &&
 		min(p.match, r.commit) == r.log.last {
 		r.leading.timeoutNowSent = true
+		// The transferee asks for votes only after a write. An entry that is proposed until then makes it lose.
+		r.resetTransferDeadline()
 		r.host.Send(r.newMessage(MessageTimeoutNow, p.id))
 	}
 }

@@ -233,8 +233,11 @@ func (r *Raft) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 // becomeFollower ends any leadership or candidacy, and enters term if it is higher.
 func (r *Raft) becomeFollower(term uint64) {
 	if r.role == RoleLeader {
-		r.leading = leadingState{}
 		r.election.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+		if term == r.term+1 && r.leading.transferee != 0 && r.leading.timeoutNowSent {
+			r.startGracePeriod()
+		}
+		r.leading = leadingState{}
 	}
 	r.role = RoleFollower
 	if term > r.term {

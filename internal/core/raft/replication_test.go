@@ -141,6 +141,8 @@ func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)      {}
 func (h *loopbackHost) AvailableCredit(bool) LogSize        { return LogSize{1 << 30, 1 << 20} }
 func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus{} }
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
+func (h *loopbackHost) FsyncDelay(ids.NodeID) time.Duration { return 0 }
+
 func (h *loopbackHost) QueueDelay(ids.NodeID) time.Duration { return 0 }
 func (h *loopbackHost) HasFailed(ids.NodeID) bool           { return false }
 func (h *loopbackHost) IsSuspected(ids.NodeID) bool         { return false }

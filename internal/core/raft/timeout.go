@@ -2,6 +2,7 @@ package raft
 
 // This file extends the timeouts that wait for another replica by the time that messages spend in queues. Without
 // that, an overloaded node gets every request several times, and its answers arrive after their elections have ended.
+// The timeouts that wait for a vote or a commit are also extended by the time that its write takes.
 
 import (
 	"math"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
+
+// maxFsyncDelay limits Host.FsyncDelay, which stays high for a while after a disk has hung.
+const maxFsyncDelay = time.Second
 
 // isExpired reports whether a timeout is due in spite of queueDelay. If not, it sets *extendedDeadline to the time of
 // the next check, which is soon, because no input reports that the delay has fallen. That field may outlive its
@@ -26,12 +30,25 @@ func (r *Raft) computeQueueDelay(id ids.ReplicaID) time.Duration {
 
 // computeQuorumQueueDelay returns the queueing of a round trip to the fastest available quorum, or 0 without one.
 func (r *Raft) computeQuorumQueueDelay() time.Duration {
+	return r.computeQuorumDelay(r.computeQueueDelay)
+}
+
+// computeQuorumWriteDelay returns the time in which the fastest available quorum makes a write durable: the fsync in
+// progress, and the next one. A slow minority does not lengthen it.
+func (r *Raft) computeQuorumWriteDelay() time.Duration {
+	return 2 * r.computeQuorumDelay(func(id ids.ReplicaID) time.Duration {
+		return min(r.host.FsyncDelay(id.Node()), maxFsyncDelay)
+	})
+}
+
+// computeQuorumDelay returns the highest result of getDelay within the fastest available quorum, or 0 without one.
+func (r *Raft) computeQuorumDelay(getDelay func(ids.ReplicaID) time.Duration) time.Duration {
 	// QuorumValue finds the highest value that a quorum reaches, so the delays are inverted.
 	inverted := r.configuration().QuorumValue(func(id ids.ReplicaID) uint64 {
 		if !r.isAvailable(id) {
 			return 0
 		}
-		return math.MaxUint64 - uint64(r.computeQueueDelay(id))
+		return math.MaxUint64 - uint64(getDelay(id))
 	})
 	if inverted == 0 {
 		return 0

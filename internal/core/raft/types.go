@@ -162,6 +162,8 @@ type Host interface {
 	HasFailed(node ids.NodeID) bool
 	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
 	QueueDelay(node ids.NodeID) time.Duration
+	// FsyncDelay returns the recent duration of an fsync on node, or 0 if it is unknown.
+	FsyncDelay(node ids.NodeID) time.Duration
 }
 
 // Errors of the operations that need a leader. After any of them nothing was appended.
@@ -188,7 +190,8 @@ type Options struct {
 	// CommitNoticeDelay is the longest that a new commit index waits for an append to carry it. Only a follower's
 	// apply waits for that. Default 150ms.
 	CommitNoticeDelay time.Duration
-	// TransferTimeout limits a leadership transfer. Default 500ms.
+	// TransferTimeout limits each phase of a leadership transfer: the last commit, and the start of the election.
+	// Default 500ms.
 	TransferTimeout time.Duration
 	// MaxMessageBytes limits the payload of a message, which holds at least one entry. Default 128 KiB, with
 	// which a frame stays within the transport's reused buffers.

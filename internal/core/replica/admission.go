@@ -18,7 +18,8 @@ const (
 	// after a failover the followers can take all of it.
 	uncommittedWindowDivisor = 4
 	// maxHandoverWait replaces credit.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
-	// load. It outlasts a transfer that times out, and is below the time after which a client suspects the node.
+	// load. On fast disks it outlasts a transfer that times out. It is below the time after which a client suspects the
+	// node.
 	maxHandoverWait = 750 * time.Millisecond
 )
 
@@ -149,6 +150,10 @@ func (r *Replica) admitWaiting(now time.Duration) {
 			r.scheduleTick(min(waitDeadline, now+admissionPollInterval))
 			return
 		}
+		// Busy would make a client shrink its window, which then takes many slow commits to grow again.
+		if refused == refuseHandover && r.isTransferRunning(now) {
+			refused = refuseNotLeader
+		}
 		if token := r.popWaiting().token; refused.code != CodeOK {
 			r.refuse(now, token, &payload.Producer, refused)
 		}
@@ -239,11 +244,15 @@ func (r *Replica) hasDiskSpace(now time.Duration) bool {
 }
 
 func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, refused refusal) {
-	if refused.code == CodeNotLeader {
-		r.core.VerifyLeader(now)
-	} else {
+	if r.isLeader() {
 		r.admission.refused.Add(now, producer, refused)
 		r.stall.recordRefusal(now, refused.cause)
+	} else {
+		r.core.VerifyLeader(now)
 	}
-	r.host.CompleteAppend(token, AppendResult{Code: refused.code, Cause: refused.cause, Leader: r.getLeaderHint(now)})
+	leader := r.getLeaderHint(now)
+	if refused.code == CodeNotLeader && leader == r.id {
+		leader = 0
+	}
+	r.host.CompleteAppend(token, AppendResult{Code: refused.code, Cause: refused.cause, Leader: leader})
 }

@@ -55,6 +55,10 @@ func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
 	return h.host.GetHealth(node).QueueDelay
 }
 
+func (h *coreHost) FsyncDelay(node ids.NodeID) time.Duration {
+	return (*Replica)(h).getFsyncDelay(node)
+}
+
 func (h *coreHost) EvictPayloads(byteCount int64, force bool) int64 {
 	if force {
 		return (*Replica)(h).evictPayloads(h.core.LastIndex(), byteCount)

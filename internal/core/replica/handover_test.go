@@ -94,3 +94,27 @@ func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
 	require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
 	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
 }
+
+func TestTransferThatOutlastsTheAdmissionWaitCausesNoBusy(t *testing.T) {
+	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
+	c.setFsyncDelay(450 * time.Millisecond)
+	writer := c.startLoad(firstLog, 1, 100)
+	c.runFor(2 * time.Second)
+	c.startTransfer(2)
+	c.runFor(5 * time.Second)
+	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+	require.Zero(t, writer.counts[CodeBusy], "counts=%v", writer.counts)
+}
+
+func TestDegradedLeaderStaysWhileTheQuorumNeedsAnEquallySlowDisk(t *testing.T) {
+	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
+	c.getNode(1).fsyncDelay = 400 * time.Millisecond
+	c.getNode(2).fsyncDelay = 400 * time.Millisecond
+	c.startLoad(firstLog, 1, 100)
+	c.runFor(5 * time.Second)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+
+	c.getNode(1).fsyncDelay = 2 * time.Second
+	c.runFor(5 * time.Second)
+	require.Equal(t, ids.NodeID(3), c.findLeader(firstLog).node.id)
+}

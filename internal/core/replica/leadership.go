@@ -99,6 +99,12 @@ func (r *Replica) isTakingOver() bool {
 	return r.core.Role() == raft.RoleCandidate && r.core.Term() == r.leadership.transferTerm
 }
 
+// isTransferRunning reports whether a leader is handing over, or has just taken over and waits for its first commit.
+func (r *Replica) isTransferRunning(now time.Duration) bool {
+	return r.core.Transferee() != 0 || (r.core.Term() == r.leadership.transferTerm && !r.core.HasCommittedInTerm() &&
+		r.stall.findCause(now, reportedStallDuration) == "")
+}
+
 func (r *Replica) isBacklogged() bool {
 	return r.account.Backlog().PercentOf(r.limits.ReplicaBacklog) >= slowBacklogPercent
 }
@@ -134,8 +140,7 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 	case local.IsDiskFull:
 		isEligible = r.isHealthy
 	case local.State == health.Degraded || r.isWALBacklogged(local.FsyncDelay):
-		// If the quorum needs this disk, it delays the commits just as much under another leader.
-		if local.Cause != health.CauseNetwork && !r.hasFollowerQuorum(isAnyFollower) {
+		if local.Cause != health.CauseNetwork && r.isDiskNeeded() {
 			return
 		}
 		isEligible = r.canReplaceDegraded
@@ -165,6 +170,40 @@ func (r *Replica) isWALBacklogged(fsyncDelay time.Duration) bool {
 }
 
 func isAnyFollower(*raft.FollowerStatus) bool { return true }
+
+// isDiskNeeded reports whether the leader's disk would delay the commits just as much under another leader. If the
+// transfer itself would fail appends, a small gain counts as none until the backlog is about to cause busy.
+func (r *Replica) isDiskNeeded() bool {
+	if r.isTransferSlow() && !r.leadership.isBacklogged {
+		return !r.hasFollowerQuorum(r.hasFasterDisk)
+	}
+	return !r.hasFollowerQuorum(isAnyFollower)
+}
+
+// isTransferSlow reports whether every quorum needs fsyncs that make a transfer fail appends. The verdict on a follower
+// counts too, because a disk with a queue has short fsyncs now and then.
+func (r *Replica) isTransferSlow() bool {
+	configuration, _ := r.core.Configuration()
+	followers := r.getFollowers()
+	return !configuration.HasQuorum(func(id ids.ReplicaID) bool {
+		isUsable := id == r.id || slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
+			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating &&
+				r.host.GetHealth(id.Node()).Cause != health.CauseFsync
+		})
+		return isUsable && CanTakeOverInTime(r.getFsyncDelay(id.Node()))
+	})
+}
+
+func (r *Replica) hasFasterDisk(follower *raft.FollowerStatus) bool {
+	localDelay := max(r.getFsyncDelay(r.id.Node()), r.getLocalHealth().ApplyDelay)
+	return healthierRatio*r.getFsyncDelay(follower.ID.Node()) <= localDelay
+}
+
+// getFsyncDelay includes the last fsync, because the average takes several to follow a disk that has become slow.
+func (r *Replica) getFsyncDelay(node ids.NodeID) time.Duration {
+	report := r.host.GetHealth(node)
+	return max(report.FsyncDelay, report.SyncLatency)
+}
 
 // hasFollowerQuorum reports whether the followers that replicate from memory and satisfy predicate form a quorum
 // without the leader.

@@ -72,6 +72,8 @@ type Status struct {
 	Followers []FollowerStatus
 	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
 	ToleratesVoterLoss bool
+	// IsTransferSlow means that every quorum needs fsyncs that make a leadership transfer fail appends.
+	IsTransferSlow bool
 	// StallCause is why the log cannot commit appends now.
 	StallCause StallCause
 	// WriteLimit is the limit on writers in bytes per second under credit.Limits.ThrottleWriters, or zero.
@@ -166,6 +168,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 	}
 	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }
 	status.StallCause = r.findStallCause(status.Configuration.HasQuorum(isHealthy))
+	status.IsTransferSlow = r.isTransferSlow()
 	status.ToleratesVoterLoss = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
 		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && isHealthy(id) })
 	})

@@ -1382,7 +1382,9 @@ type LeaderReport struct {
 	// The size of everything that the log has committed.
 	CommittedBytes uint64 `protobuf:"varint,8,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
 	// How often each voter has paused in this term, if at all. A pause can be much shorter than a round.
-	PauseCounts   map[uint64]uint32 `protobuf:"bytes,9,rep,name=pause_counts,json=pauseCounts,proto3" json:"pause_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	PauseCounts map[uint64]uint32 `protobuf:"bytes,9,rep,name=pause_counts,json=pauseCounts,proto3" json:"pause_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Every quorum needs a disk whose fsyncs are too slow for a leadership transfer without missed appends.
+	TransferSlow  bool `protobuf:"varint,10,opt,name=transfer_slow,json=transferSlow,proto3" json:"transfer_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1478,6 +1480,13 @@ func (x *LeaderReport) GetPauseCounts() map[uint64]uint32 {
 		return x.PauseCounts
 	}
 	return nil
+}
+
+func (x *LeaderReport) GetTransferSlow() bool {
+	if x != nil {
+		return x.TransferSlow
+	}
+	return false
 }
 
 type TransferLeadersRequest struct {
@@ -2707,7 +2716,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xab\x03\n" +
+	"\"\xd0\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2717,7 +2726,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fpaused_replicas\x18\x06 \x03(\x06R\x0epausedReplicas\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x06R\blearners\x12'\n" +
 	"\x0fcommitted_bytes\x18\b \x01(\x04R\x0ecommittedBytes\x12Q\n" +
-	"\fpause_counts\x18\t \x03(\v2..weir.cluster.v1.LeaderReport.PauseCountsEntryR\vpauseCounts\x1a>\n" +
+	"\fpause_counts\x18\t \x03(\v2..weir.cluster.v1.LeaderReport.PauseCountsEntryR\vpauseCounts\x12#\n" +
+	"\rtransfer_slow\x18\n" +
+	" \x01(\bR\ftransferSlow\x1a>\n" +
 	"\x10PauseCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x01\n" +
