@@ -141,7 +141,11 @@ func (e *Engine) syncClosedStores(
 		name := store.Name{Log: id, Generation: generation}
 		extents[generation] = store.Extent{Start: start, End: start}
 		var opened *store.Store
-		extent, err := e.findClosedExtent(name, state)
+		var err error
+		extent := state.extent
+		if !state.coversStore(name) {
+			extent, err = e.directory.FindSealedExtent(name)
+		}
 		if extent.End.Byte > start.Byte {
 			extents[generation] = extent
 		}

@@ -33,6 +33,25 @@ func (d *Directory) FindExtent(name Name) (Extent, error) {
 	return Extent{Start: starts[0], End: starts[0]}, nil
 }
 
+// FindSealedExtent returns the extent of a store that is not open up to the end of its last sealed segment, which was
+// durable. A power loss may have torn any later segment.
+func (d *Directory) FindSealedExtent(name Name) (Extent, error) {
+	starts := d.listUnopened(name)
+	if len(starts) == 0 {
+		return Extent{}, ErrClosed
+	}
+	unopened := &Store{directory: d, name: name}
+	for index, end := range slices.Backward(starts[1:]) {
+		previous := unopened.newSegment(starts[index])
+		isSealed := previous.isSealedAt(end)
+		previous.close()
+		if isSealed {
+			return Extent{Start: starts[0], End: end}, nil
+		}
+	}
+	return Extent{Start: starts[0], End: starts[0]}, nil
+}
+
 // findFirstFrameEnd returns the end of the first frame of run, which is exact even if run.Start is not.
 func (s *Store) findFirstFrameEnd(run Run) (Position, error) {
 	current, _, err := s.openSegmentFile(run.segmentStart)
