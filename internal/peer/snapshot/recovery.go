@@ -115,6 +115,9 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	if unusable, isUnusable := errors.AsType[*engine.UnusableImportError](err); isUnusable {
 		err = errors.Join(err, r.discardReplaceableImport(ctx, request, source, unusable))
 	}
+	if unlinked, hasUnlinked := errors.AsType[*engine.UnlinkedFramesError](err); hasUnlinked {
+		err = r.releaseReplaceableFrames(ctx, request, source, unlinked)
+	}
 	if err == nil {
 		clear(r.failureCounts)
 		return nil
@@ -197,19 +200,44 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 	return err
 }
 
-// discardReplaceableImport discards the imported bytes once source, or else another one of request, has sent an intact
-// copy of each frame. Without that copy, the next transfer could not finish either. Another import does not count,
-// because its node may discard it at the same time.
+// discardReplaceableImport discards the imported bytes once checkSourcesSupply accepts them.
 func (r *recovery) discardReplaceableImport(
 	ctx context.Context, request Request, source ids.NodeID, unusable *engine.UnusableImportError,
 ) error {
+	if err := r.checkSourcesSupply(ctx, request, source, unusable.From, unusable.EndByte); err != nil {
+		return err
+	}
+	return r.manager.config.Store.DiscardImport(request.Log)
+}
+
+// releaseReplaceableFrames lets the next turn overwrite the unlinked frames once checkSourcesSupply accepts them.
+func (r *recovery) releaseReplaceableFrames(
+	ctx context.Context, request Request, source ids.NodeID, unlinked *engine.UnlinkedFramesError,
+) error {
+	endByte := unlinked.EndByte
+	// A run beyond the leader's end is in the leader's WAL, or foreign and on no replica. A follower may only be behind.
+	if source == request.Leader {
+		endByte = min(endByte, unlinked.SourceEnd)
+	}
+	if err := r.checkSourcesSupply(ctx, request, source, unlinked.From, endByte); err != nil {
+		return errors.Join(unlinked, err)
+	}
+	return r.manager.config.Store.ReleaseUnlinkedFrames(request.Log)
+}
+
+// checkSourcesSupply fails unless source, or else another one of request, sends an intact copy of each frame from position
+// from to endByte. Without that copy, the next transfer could not finish either. Another import does not count, because its
+// node may discard it at the same time.
+func (r *recovery) checkSourcesSupply(
+	ctx context.Context, request Request, source ids.NodeID, from store.Position, endByte uint64,
+) error {
 	sources := append([]ids.NodeID{source}, request.Sources...)
-	for from := unusable.From; from.Byte < unusable.EndByte; {
+	for from.Byte < endByte {
 		chunk, err := r.manager.fetchAppliedChunk(ctx, request.Log, sources, from)
 		if err != nil {
 			return err
 		}
 		from = chunk.End
 	}
-	return r.manager.config.Store.DiscardImport(request.Log)
+	return nil
 }

@@ -69,6 +69,9 @@ func (l *appliedLog) dropStaleSourceTrim() {
 // stream. It keeps all that the log has applied. After an error, ImportPosition may be lower than before.
 func (im *importer) TrimImport(ctx context.Context, id ids.LogID, firstOffset uint64) error {
 	return im.receive(id, func(log *appliedLog) error {
+		if hasUnlinked, err := log.hasUnlinkedFrames(); hasUnlinked || err != nil {
+			return err // The pull after ReleaseUnlinkedFrames repeats the trim.
+		}
 		expectedEnd := log.getImportStore().Extent().End
 		if err := im.trimPrimaryImport(ctx, log, firstOffset); err != nil {
 			return err

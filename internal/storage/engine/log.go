@@ -43,6 +43,10 @@ type appliedLog struct {
 
 	// importMutex serialises the receiving side of snapshots.
 	importMutex iolock.Mutex
+	// mayHaveUnlinkedFrames is set from an Open of files without a checkpoint until ReleaseUnlinkedFrames. unlinkedEndByte
+	// is 0 until hasUnlinkedFrames has found the end of such frames. importMutex guards both.
+	mayHaveUnlinkedFrames bool
+	unlinkedEndByte       uint64
 	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
@@ -170,6 +174,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		return nil, err
 	}
 	starts := e.directory.ListStores(log.id)
+	log.mayHaveUnlinkedFrames = checkpoint.Index == 0 && len(starts) > 0
 	if len(checkpoint.Store) == 0 {
 		state.generation = chooseFirstGeneration(starts)
 	}

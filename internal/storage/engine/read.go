@@ -136,8 +136,8 @@ func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk
 	return chunk, err
 }
 
-// ExportUnapplied is Export for the frames outside the applied view: those of an import, and all of a log that is not
-// open. They may be of another history and may be discarded at any time, so only store.Store.Repair may use them.
+// ExportUnapplied is Export for the frames outside the applied view: imported or unlinked ones, and all of a log that is
+// not open. They may be of another history and may be discarded at any time, so only store.Store.Repair may use them.
 func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
@@ -150,8 +150,13 @@ func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byt
 	}
 	// This takes no importMutex, which an import holds while it waits for a full disk.
 	for _, source := range []*store.Store{applied.store, log.staged.Load()} {
-		if err != nil && source != nil && source.Extent().Contains(from) {
-			chunk, err = source.Export(from, source.Extent().End, buffer)
+		if err == nil || source == nil {
+			break
+		}
+		if extent := source.Extent(); extent.Contains(from) {
+			chunk, err = source.Export(from, extent.End, buffer)
+		} else {
+			chunk, err = source.ExportUnlinked(from, buffer)
 		}
 	}
 	return chunk, err

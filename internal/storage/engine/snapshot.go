@@ -91,13 +91,18 @@ func (im *importer) ImportPosition(id ids.LogID) (position store.Position, err e
 
 // Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames, but
 // may overwrite their whole capacity. It syncs in the background, together with checkpoints, and blocks while too many
-// bytes are unsynced.
+// bytes are unsynced. It may return an *UnlinkedFramesError.
 func (im *importer) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
 	end, err := chunk.Verify()
 	if err != nil {
 		return position, err
 	}
 	err = im.receive(id, func(log *appliedLog) error {
+		if hasUnlinked, err := log.hasUnlinkedFrames(); err != nil {
+			return err
+		} else if hasUnlinked {
+			return &UnlinkedFramesError{From: chunk.Start, EndByte: log.unlinkedEndByte, SourceEnd: chunk.SourceEnd}
+		}
 		target, err := im.prepareImport(log, chunk.Start)
 		if err != nil {
 			return err

@@ -1,8 +1,9 @@
 package engine
 
-// This file passes the valid frames that follow damage at the end of a store to archives.
+// This file protects the valid frames that follow damage at the end of a store from imports, and passes them to archives.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -69,4 +70,41 @@ func copyUnlinkedRuns(source *store.Store, destination *store.Directory, extents
 	records.firstGeneration += uint64(len(extents))
 	maps.Copy(extents, records.Extents())
 	return linked, records.CopyTo(destination)
+}
+
+// UnlinkedFramesError means that an import would destroy valid frames beyond the end of the store, which may be the only
+// intact copy. The caller checks that other replicas can supply the stream from From to EndByte, and then calls
+// ReleaseUnlinkedFrames.
+type UnlinkedFramesError struct {
+	From    store.Position
+	EndByte uint64
+	// SourceEnd is that of the refused chunk.
+	SourceEnd uint64
+}
+
+func (e *UnlinkedFramesError) Error() string {
+	return fmt.Sprintf("an import at byte %d would destroy the stored frames up to byte %d", e.From.Byte, e.EndByte)
+}
+
+// hasUnlinkedFrames reports whether a change of the import store's end needs ReleaseUnlinkedFrames. It requires importMutex.
+func (l *appliedLog) hasUnlinkedFrames() (bool, error) {
+	if l.mayHaveUnlinkedFrames && l.unlinkedEndByte == 0 {
+		runs, err := l.getImportStore().ListUnlinkedRuns()
+		if err != nil {
+			return false, err
+		}
+		for _, run := range runs {
+			l.unlinkedEndByte = max(l.unlinkedEndByte, run.End.Byte)
+		}
+		l.mayHaveUnlinkedFrames = len(runs) > 0
+	}
+	return l.mayHaveUnlinkedFrames, nil
+}
+
+// ReleaseUnlinkedFrames lets imports overwrite the frames of an UnlinkedFramesError.
+func (im *importer) ReleaseUnlinkedFrames(id ids.LogID) error {
+	return im.receive(id, func(log *appliedLog) error {
+		log.mayHaveUnlinkedFrames = false
+		return nil
+	})
 }

@@ -222,6 +222,30 @@ func (s *Store) FindLinkedEnd() (Position, error) {
 	return v.findRunEnd(v.start, v.limit)
 }
 
+// ExportUnlinked is Export for a position beyond the end of the stream. The hash of from links the frames to the caller's.
+func (s *Store) ExportUnlinked(from Position, buffer []byte) (Chunk, error) {
+	s.writeMutex.Lock()
+	segmentStart := s.getActive().start
+	for _, start := range s.unconnected {
+		if start.Byte <= from.Byte {
+			segmentStart = start
+		}
+	}
+	isBeyondEnd := !s.isClosed && from.Byte > s.getActive().end.Byte
+	s.writeMutex.Unlock()
+	source, fileEnd, err := s.openSegmentFile(segmentStart)
+	defer source.close()
+	chunk := Chunk{Start: from}
+	if err == nil && isBeyondEnd && from.Byte < fileEnd {
+		chunk.Frames, chunk.End, _, err = source.readFrames(from, fileEnd, buffer[:cap(buffer)], nil)
+	}
+	if len(chunk.Frames) == 0 {
+		return Chunk{}, errors.Join(fmt.Errorf("log %d has no unlinked frame at byte %d", s.name.Log, from.Byte), err)
+	}
+	chunk.SourceEnd = chunk.End.Byte
+	return chunk, nil
+}
+
 // CopyRun durably writes a result of ListUnlinkedRuns to the new store called name in destination.
 func (s *Store) CopyRun(run Run, destination *Directory, name Name) error {
 	source, _, err := s.openSegmentFile(run.segmentStart)
