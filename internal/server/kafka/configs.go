@@ -149,7 +149,7 @@ func (s *Server) alterResource(
 	defer cancel()
 	plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
 	_, err = s.admin.UpdateLog(ctx, plan)
-	return err
+	return convertChangeError(err)
 }
 
 func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.UpdateLogRequest, error) {

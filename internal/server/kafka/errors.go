@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -58,6 +59,15 @@ func convertError(err error) int16 {
 		return kerr.RequestTimedOut.Code
 	}
 	return kerr.UnknownServerError.Code
+}
+
+// convertChangeError converts the error of an admin call that changes the catalog. After UNAVAILABLE, the proposal may
+// still commit, and only REQUEST_TIMED_OUT tells a Kafka client so.
+func convertChangeError(err error) error {
+	if convertError(err) == kerr.LeaderNotAvailable.Code {
+		return fmt.Errorf("%w: %w", err, kerr.RequestTimedOut)
+	}
+	return err
 }
 
 // describeError returns the message field for err, without the description that clients have for its code.

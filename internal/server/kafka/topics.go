@@ -156,7 +156,7 @@ func (s *Server) createLogs(ctx context.Context, plan *weirv1.CreateLogsRequest)
 	for _, names := range slices.Backward(slices.Collect(slices.Chunk(plan.Names, catalog.MaxLogsPerDelta))) {
 		plan.Names = names
 		if _, err := s.admin.CreateLogs(ctx, plan); err != nil {
-			return err
+			return convertChangeError(err)
 		}
 	}
 	return nil
@@ -217,6 +217,7 @@ func (s *Server) deleteTopics(
 		if err == nil {
 			first := state.FindPartition(name, 0)
 			_, err = s.admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: first.Name, LogId: uint64(first.ID), KafkaTopic: name})
+			err = convertChangeError(err)
 		}
 		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{
 			Topic: topic.Topic, TopicID: topic.TopicID, ErrorCode: convertError(err), ErrorMessage: describeError(err),
