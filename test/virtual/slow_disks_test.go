@@ -97,3 +97,23 @@ func TestSlowDiskDuringAnotherNodesCatchUpCausesNoLastingMisses(t *testing.T) {
 		require.Less(t, waitForResult().CountMissed(), int64(100))
 	})
 }
+
+func TestStalledLeaderWithACutLinkIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, syncLatency := range []time.Duration{2500 * time.Millisecond, time.Minute} {
+		Run(t, Options{}, func(t *testing.T, c *Cluster) {
+			load := loadgen.Config{Logs: 1, Rate: 50, RecordBytes: 100, Duration: 14 * time.Second, Verify: true}
+			waitForResult := c.StartLoad(load)
+			replicas := c.FindReplicas(load.FormatLogName(0))
+			c.Network.SetLinks(ListNames(replicas[0]), ListNames(replicas[2]), network.Conditions{IsDropping: true})
+			time.Sleep(4 * time.Second)
+			replicas[0].Disk.SetSpeed(disk.Speed{SyncLatency: syncLatency})
+			time.Sleep(12 * time.Second)
+			replicas[0].Disk.SetSpeed(disk.DefaultSpeed)
+			c.Network.Heal()
+			for _, interval := range waitForResult().Seconds[7:] {
+				require.Zero(t, interval.CountMissed(), "syncLatency=%v second=%d", syncLatency, interval.Second)
+			}
+		})
+	}
+}

@@ -52,7 +52,15 @@ func (r *Raft) isResponsive(id ids.ReplicaID) bool {
 // it. A replica follows a failed leader until another has won a pre-vote, so one mistaken verdict costs nothing.
 func (r *Raft) hasUsableLeader() bool {
 	leader := r.Leader()
-	return leader != 0 && (r.isResponsive(leader) || !r.configuration().HasQuorum(r.isResponsive))
+	return leader != 0 && (r.isResponsive(leader) || !r.configuration().HasQuorum(r.isResponsive)) &&
+		!r.canReplaceStalledLeader()
+}
+
+// canReplaceStalledLeader reports whether another voter has lost contact with a leader whose disk has stalled, and a
+// quorum works without that disk. The leader cannot tell that voter from a dead one, so it would not hand over.
+func (r *Raft) canReplaceStalledLeader() bool {
+	return r.role != RoleLeader && r.now < r.following.preVoteExpiry && r.host.IsStalled(r.following.leader.Node()) &&
+		r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.isResponsive(id) && !r.host.IsStalled(id.Node()) })
 }
 
 // canCampaign includes a voter whose removal is not committed: it may hold the only log that can win.
@@ -228,6 +236,7 @@ func (r *Raft) handlePreVote(m *Message) {
 	}
 	if r.role != RoleLeader {
 		r.VerifyLeader(r.now)
+		r.following.preVoteExpiry = r.now + 2*r.options.ElectionTimeout
 	} else if p := r.findFollower(m.From); p != nil {
 		p.probeDue = true
 	}

@@ -30,6 +30,8 @@ type followingState struct {
 	// isQuerySent is false from the leader's last message to the next query.
 	isQuerySent      bool
 	nextVerification time.Duration
+	// preVoteExpiry is the time by which the sender of the last pre-vote repeats it, unless it has found a leader.
+	preVoteExpiry time.Duration
 }
 
 // rejection is a refused append whose response has not been sent.

@@ -257,3 +257,5 @@ func (r *testReplica) IsSuspected(node ids.NodeID) bool { return r.suspects[node
 func (r *testReplica) QueueDelay(ids.NodeID) time.Duration { return r.cluster.queueDelay }
 
 func (r *testReplica) FsyncDelay(node ids.NodeID) time.Duration { return r.cluster.fsyncDelays[node] }
+
+func (r *testReplica) IsStalled(node ids.NodeID) bool { return r.FsyncDelay(node) >= time.Second }

@@ -82,3 +82,34 @@ func TestHungTransfereeDoesNotExtendTheTransfer(t *testing.T) {
 	c.advance(leader.options.TransferTimeout + time.Millisecond)
 	require.Zero(t, leader.Transferee())
 }
+
+func TestLeaderWithoutOneFollowerIsReplacedOnlyIfThatHelps(t *testing.T) {
+	for name, test := range map[string]struct {
+		fsyncDelays    map[ids.NodeID]time.Duration
+		isFollowerDead bool
+		expectedLeader int
+	}{
+		"stalled leader":   {map[ids.NodeID]time.Duration{1: time.Minute}, false, 2},
+		"working leader":   {nil, false, 1},
+		"dead follower":    {map[ids.NodeID]time.Duration{1: time.Minute}, true, 1},
+		"stalled majority": {map[ids.NodeID]time.Duration{1: time.Minute, 3: time.Minute}, false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3, Options{})
+			c.partition(1, 2)
+			if !test.isFollowerDead {
+				c.filter = func(m *Message) bool { return m.From == toID(2) || m.To == toID(2) }
+				c.setSuspected(2, 3, false)
+				c.setSuspected(3, 2, false)
+			}
+			c.replicas[1].propose(1)
+			c.advance(5 * time.Second)
+			c.fsyncDelays = test.fsyncDelays
+			for node := range test.fsyncDelays {
+				c.replicas[int(node)].isStalled = true
+			}
+			c.advance(time.Second)
+			require.True(t, c.replicas[test.expectedLeader].HasCommittedInTerm())
+		})
+	}
+}

@@ -160,6 +160,8 @@ type Host interface {
 	// HasFailed reports whether node answers too late to lead. It may still be reachable, and needed for a quorum.
 	// The host calls Flush after the result for the leader has become true.
 	HasFailed(node ids.NodeID) bool
+	// IsStalled reports whether the disk of node is too slow to lead, and much slower than those of its peers.
+	IsStalled(node ids.NodeID) bool
 	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
 	QueueDelay(node ids.NodeID) time.Duration
 	// FsyncDelay returns the recent duration of an fsync on node, or 0 if it is unknown.

@@ -51,6 +51,11 @@ func (h *coreHost) HasFailed(node ids.NodeID) bool {
 	return h.host.GetHealth(node).State == health.Failed
 }
 
+func (h *coreHost) IsStalled(node ids.NodeID) bool {
+	report := h.host.GetHealth(node)
+	return report.State == health.Degraded && max(h.FsyncDelay(node), report.ApplyDelay) >= stepDownStallDuration
+}
+
 func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
 	return h.host.GetHealth(node).QueueDelay
 }
