@@ -57,7 +57,7 @@ check_mutation 'candidate wins by a majority after a rollback' raft/ballots.go '
 check_mutation 'repeated request is granted after a rollback' raft/election.go '!m.Flags.Has(FlagRepeated))' 'true)'
 check_mutation 'any leader is followed after a rollback' raft/follower.go '(r.isRollbackPossible && !f.unanimous) || ' ''
 check_mutation 'sole voter ignores the catalog after a rollback' raft/ballots.go 'len(members) == 1' 'false'
-check_mutation 'floor is ignored' raft/ballots.go ' || isBelowFloor' ''
+check_mutation 'floor is ignored' raft/ballots.go ' || isBelowFloor' ' || (false && isBelowFloor)'
 check_mutation 'floor does not restrict the own vote' raft/ballots.go \
 	'r.computeBallotFlags(r.log.lastPosition())' 'r.computeBallotFlags(r.voteFloor)'
 check_mutation 'floor compares the index only' raft/ballots.go \

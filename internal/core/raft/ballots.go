@@ -54,8 +54,7 @@ func (r *Raft) recordBallot(m *Message) {
 func (r *Raft) computeBallotFlags(candidate Position) Flags {
 	isBelowFloor := !candidate.Reaches(r.voteFloor)
 	mayLackEntry := r.isRollbackPossible || isBelowFloor
-	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(isBelowFloor, FlagBelowFloor) |
-		flagIf(r.isRestarted, FlagRestarted)
+	return flagIf(mayLackEntry, FlagUnanimousOnly) | FlagRefuseRestrictedQuorum | flagIf(r.isRestarted, FlagRestarted)
 }
 
 // SetOtherReplicas names the log's other replicas according to the catalog, and retains the slice.
