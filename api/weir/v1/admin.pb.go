@@ -1970,8 +1970,10 @@ type RecoverLogResponse struct {
 	// Set without confirm if the node has lost its WAL and its records are damaged at next_offset. The log continues from
 	// this offset if other replicas repair the damage. Until then, the data in between may not be records of the log.
 	UnverifiedNextOffset *uint64 `protobuf:"varint,5,opt,name=unverified_next_offset,json=unverifiedNextOffset,proto3,oneof" json:"unverified_next_offset,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If the catalog's only voter is in a restored directory, its recovery covers the logs with their only voter there.
+	RestoredLogs  []*RestoredLog `protobuf:"bytes,6,rep,name=restored_logs,json=restoredLogs,proto3" json:"restored_logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverLogResponse) Reset() {
@@ -2039,6 +2041,75 @@ func (x *RecoverLogResponse) GetUnverifiedNextOffset() uint64 {
 	return 0
 }
 
+func (x *RecoverLogResponse) GetRestoredLogs() []*RestoredLog {
+	if x != nil {
+		return x.RestoredLogs
+	}
+	return nil
+}
+
+type RestoredLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// False without confirm, and for a log that needs a recovery of its own.
+	Recovered bool `protobuf:"varint,2,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// If recovered, acknowledged records from this offset on may be lost.
+	NextOffset    uint64 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredLog) Reset() {
+	*x = RestoredLog{}
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredLog) ProtoMessage() {}
+
+func (x *RestoredLog) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
+func (*RestoredLog) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RestoredLog) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *RestoredLog) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
+}
+
+func (x *RestoredLog) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 // Archive holds the records of a replica that a forced recovery or a forced deletion removed from its log. They may
 // have been acknowledged.
 type Archive struct {
@@ -2061,7 +2132,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2144,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2157,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Archive) GetId() string {
@@ -2160,7 +2231,7 @@ type ReadArchiveRequest struct {
 
 func (x *ReadArchiveRequest) Reset() {
 	*x = ReadArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2243,7 @@ func (x *ReadArchiveRequest) String() string {
 func (*ReadArchiveRequest) ProtoMessage() {}
 
 func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2256,7 @@ func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadArchiveRequest) GetNode() string {
@@ -2228,7 +2299,7 @@ type ReadArchiveResponse struct {
 
 func (x *ReadArchiveResponse) Reset() {
 	*x = ReadArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2311,7 @@ func (x *ReadArchiveResponse) String() string {
 func (*ReadArchiveResponse) ProtoMessage() {}
 
 func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2324,7 @@ func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
@@ -2280,7 +2351,7 @@ type DeleteArchiveRequest struct {
 
 func (x *DeleteArchiveRequest) Reset() {
 	*x = DeleteArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2363,7 @@ func (x *DeleteArchiveRequest) String() string {
 func (*DeleteArchiveRequest) ProtoMessage() {}
 
 func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2376,7 @@ func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeleteArchiveRequest) GetNode() string {
@@ -2330,7 +2401,7 @@ type DeleteArchiveResponse struct {
 
 func (x *DeleteArchiveResponse) Reset() {
 	*x = DeleteArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2413,7 @@ func (x *DeleteArchiveResponse) String() string {
 func (*DeleteArchiveResponse) ProtoMessage() {}
 
 func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2426,7 @@ func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type GetStatusRequest struct {
@@ -2368,7 +2439,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2451,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2464,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusRequest) GetLogSearch() string {
@@ -2417,7 +2488,7 @@ type AppendSummary struct {
 
 func (x *AppendSummary) Reset() {
 	*x = AppendSummary{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2500,7 @@ func (x *AppendSummary) String() string {
 func (*AppendSummary) ProtoMessage() {}
 
 func (x *AppendSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2513,7 @@ func (x *AppendSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
 func (*AppendSummary) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
@@ -2484,7 +2555,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2567,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2580,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogStatus) GetName() string {
@@ -2586,7 +2657,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2669,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2682,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2723,7 +2794,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2806,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2819,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -2777,7 +2848,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2860,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2873,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -2836,7 +2907,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2919,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2932,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -2881,7 +2952,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2964,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2977,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -2933,7 +3004,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3016,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3029,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -2989,7 +3060,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3072,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3085,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3057,7 +3128,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3140,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3153,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3115,7 +3186,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3198,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3211,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3160,7 +3231,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3243,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3256,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3219,7 +3290,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3302,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3315,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3334,7 +3405,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3417,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3430,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3384,7 +3455,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3467,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3480,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type ClearFaultsRequest struct {
@@ -3421,7 +3492,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3504,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3517,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3464,7 +3535,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3547,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3560,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type InjectPowerLossRequest struct {
@@ -3501,7 +3572,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3584,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3597,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -3544,7 +3615,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3627,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3640,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type InitClusterRequest struct {
@@ -3580,7 +3651,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3663,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3676,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type InitClusterResponse struct {
@@ -3619,7 +3690,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3702,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3715,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3669,7 +3740,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3752,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3765,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type ListNodesResponse struct {
@@ -3706,7 +3777,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3789,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3802,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3752,7 +3823,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3835,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3848,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3802,7 +3873,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3885,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3898,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type DecommissionNodeRequest struct {
@@ -3839,7 +3910,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3922,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3935,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -3882,7 +3953,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +3965,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +3978,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -3921,7 +3992,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4004,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4017,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Grant) GetRight() Right {
@@ -3973,7 +4044,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4056,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4069,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetName() string {
@@ -4025,7 +4096,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4108,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4121,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4077,7 +4148,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4160,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4173,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4120,7 +4191,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4203,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4216,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type ListTokensResponse struct {
@@ -4157,7 +4228,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4240,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4253,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4201,7 +4272,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4284,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4297,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4247,7 +4318,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4259,7 +4330,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4272,7 +4343,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -4456,15 +4527,21 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
-	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xea\x01\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xa5\x02\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1c\n" +
 	"\trecovered\x18\x03 \x01(\bR\trecovered\x12+\n" +
 	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x129\n" +
-	"\x16unverified_next_offset\x18\x05 \x01(\x04H\x00R\x14unverifiedNextOffset\x88\x01\x01B\x19\n" +
-	"\x17_unverified_next_offset\"\xc6\x01\n" +
+	"\x16unverified_next_offset\x18\x05 \x01(\x04H\x00R\x14unverifiedNextOffset\x88\x01\x01\x129\n" +
+	"\rrestored_logs\x18\x06 \x03(\v2\x14.weir.v1.RestoredLogR\frestoredLogsB\x19\n" +
+	"\x17_unverified_next_offset\"^\n" +
+	"\vRestoredLog\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1c\n" +
+	"\trecovered\x18\x02 \x01(\bR\trecovered\x12\x1f\n" +
+	"\vnext_offset\x18\x03 \x01(\x04R\n" +
+	"nextOffset\"\xc6\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
@@ -4674,7 +4751,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -4700,132 +4777,134 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*TransferLeaderResponse)(nil),   // 21: weir.v1.TransferLeaderResponse
 	(*RecoverLogRequest)(nil),        // 22: weir.v1.RecoverLogRequest
 	(*RecoverLogResponse)(nil),       // 23: weir.v1.RecoverLogResponse
-	(*Archive)(nil),                  // 24: weir.v1.Archive
-	(*ReadArchiveRequest)(nil),       // 25: weir.v1.ReadArchiveRequest
-	(*ReadArchiveResponse)(nil),      // 26: weir.v1.ReadArchiveResponse
-	(*DeleteArchiveRequest)(nil),     // 27: weir.v1.DeleteArchiveRequest
-	(*DeleteArchiveResponse)(nil),    // 28: weir.v1.DeleteArchiveResponse
-	(*GetStatusRequest)(nil),         // 29: weir.v1.GetStatusRequest
-	(*AppendSummary)(nil),            // 30: weir.v1.AppendSummary
-	(*LogStatus)(nil),                // 31: weir.v1.LogStatus
-	(*GetStatusResponse)(nil),        // 32: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 33: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 34: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 35: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 36: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 37: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 38: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 39: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 40: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 41: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 42: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 43: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 44: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 45: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 46: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 47: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 48: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 49: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 50: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 51: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 52: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 53: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 54: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 55: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 56: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 57: weir.v1.Grant
-	(*Token)(nil),                    // 58: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 59: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 60: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 61: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 62: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 63: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 64: weir.v1.RevokeTokenResponse
-	nil,                              // 65: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 66: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 67: weir.v1.AppendOutcomes
+	(*RestoredLog)(nil),              // 24: weir.v1.RestoredLog
+	(*Archive)(nil),                  // 25: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 26: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 27: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 28: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 29: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 30: weir.v1.GetStatusRequest
+	(*AppendSummary)(nil),            // 31: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 32: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 33: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 34: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 35: weir.v1.GetNodeStatusResponse
+	(*VerifyRequest)(nil),            // 36: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 37: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 38: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 39: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 40: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 41: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 42: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 43: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 44: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 45: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 46: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 47: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 48: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 49: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 50: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 51: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 52: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 53: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 54: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 55: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 56: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 57: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 58: weir.v1.Grant
+	(*Token)(nil),                    // 59: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 60: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 61: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 62: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 63: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 64: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 65: weir.v1.RevokeTokenResponse
+	nil,                              // 66: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 67: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 68: weir.v1.AppendOutcomes
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
 	4,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
 	5,  // 2: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	24, // 3: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	25, // 3: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
 	1,  // 4: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
 	2,  // 5: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
 	3,  // 6: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
 	1,  // 7: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	66, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	65, // 9: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	6,  // 10: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	7,  // 11: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	4,  // 12: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	30, // 13: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	31, // 14: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	6,  // 15: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 16: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	67, // 17: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	37, // 18: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	38, // 19: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	39, // 20: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	42, // 21: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	5,  // 22: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 23: weir.v1.Grant.right:type_name -> weir.v1.Right
-	57, // 24: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	57, // 25: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	58, // 26: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	8,  // 27: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	10, // 28: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	12, // 29: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	14, // 30: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	16, // 31: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	18, // 32: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	20, // 33: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	22, // 34: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	25, // 35: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	27, // 36: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	29, // 37: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	33, // 38: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	35, // 39: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	40, // 40: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	43, // 41: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	45, // 42: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	47, // 43: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	49, // 44: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	51, // 45: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	53, // 46: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	55, // 47: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	59, // 48: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	61, // 49: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	63, // 50: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	9,  // 51: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	11, // 52: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	13, // 53: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	15, // 54: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	17, // 55: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	19, // 56: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	21, // 57: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	23, // 58: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	26, // 59: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	28, // 60: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	32, // 61: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	34, // 62: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	36, // 63: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	41, // 64: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	44, // 65: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	46, // 66: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	48, // 67: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	50, // 68: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	52, // 69: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	54, // 70: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	56, // 71: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	60, // 72: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	62, // 73: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	64, // 74: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	51, // [51:75] is the sub-list for method output_type
-	27, // [27:51] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 8: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	67, // 9: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	66, // 10: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	6,  // 11: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	7,  // 12: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	4,  // 13: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	31, // 14: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	32, // 15: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	6,  // 16: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 17: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	68, // 18: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	38, // 19: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	39, // 20: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	40, // 21: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	43, // 22: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	5,  // 23: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 24: weir.v1.Grant.right:type_name -> weir.v1.Right
+	58, // 25: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	58, // 26: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	59, // 27: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	8,  // 28: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	10, // 29: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	12, // 30: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	14, // 31: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	16, // 32: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	18, // 33: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	20, // 34: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	22, // 35: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	26, // 36: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	28, // 37: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	30, // 38: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	34, // 39: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	36, // 40: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	41, // 41: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	44, // 42: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	46, // 43: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	48, // 44: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	50, // 45: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	52, // 46: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	54, // 47: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	56, // 48: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	60, // 49: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	62, // 50: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	64, // 51: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	9,  // 52: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	11, // 53: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	13, // 54: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	15, // 55: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	17, // 56: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	19, // 57: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	21, // 58: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	23, // 59: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	27, // 60: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	29, // 61: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	33, // 62: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	35, // 63: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	37, // 64: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	42, // 65: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	45, // 66: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	47, // 67: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	49, // 68: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	51, // 69: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	53, // 70: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	55, // 71: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	57, // 72: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	61, // 73: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	63, // 74: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	65, // 75: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	52, // [52:76] is the sub-list for method output_type
+	28, // [28:52] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -4837,15 +4916,15 @@ func file_weir_v1_admin_proto_init() {
 	file_weir_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[41].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,12 +47,12 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 			}
 			if !response.Recovered {
 				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
-					"%d on may be lost%s: repeat the command with --yes to recover from it",
-					name, response.Node, response.NextOffset, omission)
+					"%d on may be lost%s: repeat the command with --yes to recover from it%s",
+					name, response.Node, response.NextOffset, omission, formatRestoredLogs(response))
 			}
 			return options.printMessage(command, response,
-				"recovered log %s from %s; acknowledged records from offset %d on may have been lost%s",
-				name, response.Node, response.NextOffset, omission)
+				"recovered log %s from %s; acknowledged records from offset %d on may have been lost%s%s",
+				name, response.Node, response.NextOffset, omission, formatRestoredLogs(response))
 		}
 		if *isForAll {
 			return recoverWaitingLogs(ctx, admin, recoverLog)
@@ -61,6 +61,24 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	}
 	// The recovery verifies all records of the log, so it has no time limit by default.
 	return options.setAdminAction(command, 0, action)
+}
+
+// formatRestoredLogs returns one line for each of response.RestoredLogs, each after a newline.
+func formatRestoredLogs(response *weirv1.RecoverLogResponse) string {
+	var text strings.Builder
+	for _, log := range response.RestoredLogs {
+		switch {
+		case !response.Recovered:
+			fmt.Fprintf(&text, "\nlog %s would be recovered too; acknowledged records after the end of its copy may be lost",
+				log.Log)
+		case log.Recovered:
+			fmt.Fprintf(&text, "\nrecovered log %s from %s; acknowledged records from offset %d on may have been lost",
+				log.Log, response.Node, log.NextOffset)
+		default:
+			fmt.Fprintf(&text, "\nlog %s was not recovered; see 'weir status'", log.Log)
+		}
+	}
+	return text.String()
 }
 
 // recoverWaitingLogs calls recoverLog for each log with the cause possible-loss. One status names only some of them.

@@ -19,6 +19,7 @@ type fakeAdmin struct {
 	nodes       []*weirv1.Node
 	status      *weirv1.GetStatusResponse
 	description *weirv1.DescribeLogResponse
+	recovery    *weirv1.RecoverLogResponse
 	// refusesChanges makes every change UNAVAILABLE.
 	refusesChanges bool
 }
@@ -39,6 +40,8 @@ func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
 		return stream.SendMsg(f.status)
 	case weirv1.AdminService_DescribeLog_FullMethodName:
 		return stream.SendMsg(f.description)
+	case weirv1.AdminService_RecoverLog_FullMethodName:
+		return stream.SendMsg(f.recovery)
 	default:
 		if f.refusesChanges {
 			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no leader of the catalog answered")
@@ -156,4 +159,17 @@ func TestDrainWaitsOnlyForUnlistedLogsOfItsNode(t *testing.T) {
 		server.status.Nodes[0].UnavailableLogCount = new(uint32(count))
 		require.Contains(t, runUntilProgress(t, "node drain n1", []fakeAdmin{server}), expectedOutput)
 	}
+}
+
+func TestCatalogRecoveryPrintsRestoredLogs(t *testing.T) {
+	const commandLine = "log recover _catalog"
+	response := &weirv1.RecoverLogResponse{Node: "n1", RestoredLogs: []*weirv1.RestoredLog{{Log: "orders"}, {Log: "moved"}}}
+	require.Contains(t, runUntilProgress(t, commandLine, []fakeAdmin{{recovery: response}}), "log orders would be recovered")
+
+	response = &weirv1.RecoverLogResponse{Node: "n1", Recovered: true, RestoredLogs: []*weirv1.RestoredLog{
+		{Log: "orders", Recovered: true, NextOffset: 7}, {Log: "moved"},
+	}}
+	output := runUntilProgress(t, commandLine+" --yes", []fakeAdmin{{recovery: response}})
+	require.Contains(t, output, "recovered log orders from n1; acknowledged records from offset 7 on")
+	require.Contains(t, output, "log moved was not recovered")
 }

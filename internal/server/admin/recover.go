@@ -38,14 +38,7 @@ func (s *Service) recoverFromReplica(
 		return nil, err
 	}
 	if log.ID == ids.CatalogLog && s.cluster.IsWaitingAfterRestore() {
-		if request.Confirm {
-			if err := s.acceptRestore(ctx, state); err != nil {
-				return nil, err
-			}
-		}
-		return &weirv1.RecoverLogResponse{
-			Node: s.cluster.Name(), NextOffset: state.Version, Recovered: request.Confirm,
-		}, nil
+		return s.recoverRestoredDirectory(ctx, state, request.Confirm)
 	}
 	plan, err := s.planRecovery(ctx, state, log, request)
 	if err == nil && request.Confirm {
@@ -120,43 +113,6 @@ func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error
 		func(state *catalog.State) error {
 			return cmp.Or(security.CheckRevocation(ctx, state), s.recheckPlan(ctx, state, plan))
 		})
-}
-
-// acceptRestore starts the replicas of a restored directory, and recovers the catalog. If this node is its only voter, it
-// also recovers each log whose only voter is here, so that clients learn that offsets may be used again.
-func (s *Service) acceptRestore(ctx context.Context, state *catalog.State) error {
-	s.cluster.AcceptRestore()
-	soleLogs := slices.DeleteFunc(slices.Clone(state.LogsOn(s.cluster.NodeID())), func(log *catalog.Log) bool {
-		return len(log.Voters) > 1 || log.Moving || log.Deleting
-	})
-	if !slices.Contains(soleLogs, state.Log(ids.CatalogLog)) {
-		return s.recoverCatalogAfterStart(ctx)
-	}
-	isWaiting := func(view *logView) bool { return view.findWait().cause == causePossibleLoss }
-	for _, log := range soleLogs {
-		if err := s.waitForView(ctx, state, log, isWaiting); err != nil {
-			return cluster.ConvertError(fmt.Errorf(
-				"log %q has not started yet; continue with 'weir log recover --possible-loss --yes': %w", log.Name, err))
-		}
-		if _, err := s.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: log.Name, Confirm: true}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// recoverCatalogAfterStart waits until this node runs its replicas, and then recovers the catalog.
-func (s *Service) recoverCatalogAfterStart(ctx context.Context) error {
-	startCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	for !s.cluster.Ready() {
-		if !timer.Wait(startCtx, pollInterval) {
-			return cluster.ConvertError(fmt.Errorf("node %s has not started its replicas yet; repeat the command: %w",
-				s.cluster.Name(), startCtx.Err()))
-		}
-	}
-	_, err := s.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: catalog.CatalogLogName, Confirm: true})
-	return err
 }
 
 // waitForView surveys log until isExpected returns true, for at most recoveryTimeout.
