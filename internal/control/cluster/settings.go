@@ -19,9 +19,9 @@ import (
 )
 
 // ConfirmSettings fails if replicas of log id that do not have its present settings could form a quorum. They would
-// keep removing records by the former retention. needsAllReplicas is for a raised idempotency window, which a newly
-// elected leader applies to keys without asking a majority for the settings.
-func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID, needsAllReplicas bool) error {
+// keep removing records by the former retention. With isWindowRaised, it needs all replicas, because a newly elected
+// leader applies its idempotency window without asking a majority for the settings. It then also extends the live keys.
+func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID, isWindowRaised bool) error {
 	state := c.Catalog()
 	log := state.Log(id)
 	if log == nil {
@@ -30,22 +30,27 @@ func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID, needsAllRep
 	reachable := slices.Collect(maps.Keys(c.probeReplicas(ctx, log)))
 	confirmed := c.WaitForNodes(ctx, reachable, state.Position(), 0, catalogsync.CatalogTimeout)
 	unconfirmedNames := formatUnconfirmedNodes(state, log, confirmed)
-	if log.MayHaveQuorumWithout(confirmed) || (needsAllReplicas && unconfirmedNames != "") {
+	if log.MayHaveQuorumWithout(confirmed) || (isWindowRaised && unconfirmedNames != "") {
 		return fmt.Errorf("%w: the change is recorded, but the replicas of log %q on %s have not confirmed it, "+
 			"and may follow the former settings until they reach the other nodes",
 			catalog.ErrPrecondition, log.Name, unconfirmedNames)
 	}
 	// Nodes below this cluster version do not know the call.
 	if state.ClusterVersion() < ids.ClusterVersion3 {
+		if isWindowRaised {
+			return fmt.Errorf("%w: the change is recorded, but the present idempotency keys of log %q keep their window "+
+				"at cluster version %d; repeat the change after all nodes are upgraded",
+				catalog.ErrPrecondition, log.Name, state.ClusterVersion())
+		}
 		return nil
 	}
-	return c.confirmLeaderSettings(ctx, state.Position(), log, slices.Collect(maps.Keys(confirmed)))
+	return c.confirmLeaderSettings(ctx, state.Position(), log, slices.Collect(maps.Keys(confirmed)), isWindowRaised)
 }
 
 // confirmLeaderSettings waits until one of nodes leads log and has committed every trim that follows the former
 // settings. Later leaders ask a majority for the settings first; see areSettingsCurrent.
 func (c *Cluster) confirmLeaderSettings(
-	ctx context.Context, position catalog.Position, log *catalog.Log, nodes []ids.NodeID,
+	ctx context.Context, position catalog.Position, log *catalog.Log, nodes []ids.NodeID, isWindowRaised bool,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -54,6 +59,7 @@ func (c *Cluster) confirmLeaderSettings(
 		func(ctx context.Context, client catalogsync.NodeClient) (struct{}, error) {
 			request := &clusterv1.ConfirmSettingsRequest{
 				Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, LogId: uint64(log.ID),
+				IsWindowRaised: isWindowRaised,
 			}
 			for {
 				_, err := client.ConfirmSettings(ctx, request)
@@ -68,7 +74,7 @@ func (c *Cluster) confirmLeaderSettings(
 		})
 	if !isConfirmed.Load() {
 		return fmt.Errorf("%w: the change is recorded, but no leader of log %q has confirmed it, "+
-			"and a removal of records by the former settings may still commit", catalog.ErrPrecondition, log.Name)
+			"and a removal of records or idempotency keys by the former settings may still commit", catalog.ErrPrecondition, log.Name)
 	}
 	return nil
 }
@@ -85,7 +91,12 @@ func (v *service) ConfirmSettings(
 		return nil, ConvertError(err)
 	}
 	var isPending bool
-	inspect := func(r *replica.Replica) { isPending = r.HasPendingMaintenance() }
+	inspect := func(r *replica.Replica) {
+		isPending = r.HasPendingMaintenance()
+		if request.IsWindowRaised && !r.ExtendKeys() {
+			isPending = true
+		}
+	}
 	err = s.node.InspectReplica(ctx, ids.LogID(request.LogId), true, inspect)
 	if err == nil && isPending {
 		err = fmt.Errorf("%w: log_id=%d has an uncommitted control entry", ErrUnavailable, request.LogId)

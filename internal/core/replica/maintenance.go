@@ -25,7 +25,9 @@ type maintenanceState struct {
 	proposedIndex uint64
 	// hasRefusedKey means that an append got CauseKeys since that entry.
 	hasRefusedKey bool
-	markRequest   markRequestState
+	// formerWindowIndex is the last entry that this leader may have stamped with a shorter Settings.KeyWindow.
+	formerWindowIndex uint64
+	markRequest       markRequestState
 }
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
@@ -79,6 +81,7 @@ func (r *Replica) buildPolicy() sequencer.Policy {
 	}
 	if r.host.ClusterVersion() >= ids.ClusterVersion3 {
 		policy.FirstStoredOffset = r.host.GetFirstStoredOffset()
+		policy.NeedsKeyExtension = r.isKeyWindowRaised
 	}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow
@@ -105,6 +108,18 @@ func (r *Replica) proposeControl(now time.Duration, data []byte) (isProposed boo
 // FindExpiredOffset is sequencer.State.FindExpiredOffset on a leader.
 func (r *Replica) FindExpiredOffset(maxAge time.Duration) uint64 {
 	return r.state.FindExpiredOffset(maxAge, r.core.Term(), r.host.Now())
+}
+
+// ExtendKeys makes a leader apply a raised Settings.KeyWindow to the live keys, and reports whether that is committed.
+// It also works on a replica that has started since the raise.
+func (r *Replica) ExtendKeys() (isCommitted bool) {
+	if !r.isKeyWindowRaised {
+		r.isKeyWindowRaised = true
+		r.maintenance.planTime = 0
+		r.scheduleTick(r.host.Now())
+	}
+	return r.core.HasCommittedInTerm() && r.sequencedIndex >= max(r.core.CommitIndex(), r.maintenance.formerWindowIndex) &&
+		r.state.HasKeyWindow(r.settings.KeyWindow)
 }
 
 // HasPendingMaintenance reports whether a control entry that this leader has proposed is not committed yet.

@@ -97,7 +97,9 @@ type Replica struct {
 	followerBuffer []raft.FollowerStatus
 	// needsCoreFlush means that Flush has given the core new input.
 	needsCoreFlush bool
-	deadline       time.Duration
+	// isKeyWindowRaised means that the log may have had a shorter Settings.KeyWindow.
+	isKeyWindowRaised bool
+	deadline          time.Duration
 }
 
 // New returns a replica. The host then reports the suspected nodes, and calls Flush.
@@ -258,6 +260,10 @@ func (r *Replica) SetSettings(settings Settings) {
 	settings.KeyWindow = min(cmp.Or(settings.KeyWindow, DefaultKeyWindow), sequencer.MaxDuration)
 	settings.Retention.MaxAge = min(settings.Retention.MaxAge, sequencer.MaxDuration)
 	if settings != r.settings {
+		if r.settings.KeyWindow != 0 && settings.KeyWindow > r.settings.KeyWindow {
+			r.isKeyWindowRaised = true
+			r.maintenance.formerWindowIndex = r.core.LastIndex()
+		}
 		r.settings = settings
 		r.maintenance.planTime = 0
 		r.maintenance.markRequest = markRequestState{}

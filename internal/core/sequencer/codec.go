@@ -56,6 +56,9 @@ func (s *logState) encode(data []byte) []byte {
 			s.keyCutoff.firstOffset, s.keyCutoff.pendingOffset, uint64(s.keyCutoff.pendingSeconds))
 		data = s.producers.recordProducers.encode(data)
 	}
+	if extension := s.keyExtension; extension != (keyExtension{}) {
+		data = appendVarints(data, uint64(extension.startTime), uint64(extension.endSeconds), uint64(extension.windowSeconds))
+	}
 	return data
 }
 
@@ -263,6 +266,11 @@ func (s *logState) decode(data []byte) error {
 		s.producers.recordProducers.isVersion3 = version >= 3
 		if err := d.readRecordProducers(&s.producers.recordProducers); err != nil {
 			return err
+		}
+	}
+	if version >= 3 && len(d.data) > 0 {
+		s.keyExtension = keyExtension{
+			startTime: d.readDuration(), endSeconds: uint32(d.readUint()), windowSeconds: uint32(d.readUint()),
 		}
 	}
 	if d.failed || len(d.data) > 0 {

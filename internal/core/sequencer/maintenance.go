@@ -13,6 +13,8 @@ type Policy struct {
 	Retention Retention
 	// KeyWindow is the longest remaining life of an idempotency key. It needs payload version 2.
 	KeyWindow time.Duration
+	// NeedsKeyExtension asks that every live key have at least KeyWindow. It needs ids.ClusterVersion3.
+	NeedsKeyExtension bool
 	// NeedsKeyMemory asks for an entry as soon as the oldest key can expire, because refused appends expire none.
 	NeedsKeyMemory bool
 	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. It needs payload version 2.
@@ -63,6 +65,9 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 	}
 	planner.planKeys(policy.KeyWindow)
 	planner.planProducers(policy.ProducerQuotaBytes)
+	if policy.NeedsKeyExtension && !s.HasKeyWindow(policy.KeyWindow) {
+		planner.plan = Maintenance{Command: CommandExtendKeys, Operand: uint64(roundUpToSeconds(policy.KeyWindow))}
+	}
 	if term != s.stampTerm {
 		// Log time stands still until this term has a stamped entry.
 		planner.plan.Delay = 0
@@ -133,7 +138,7 @@ func (p *maintenancePlanner) planOldestKeyExpiry() {
 	if p.keys.count == 0 {
 		return
 	}
-	expirySeconds := p.keys.getOldest().ExpirySeconds
+	expirySeconds := max(p.keys.getOldest().ExpirySeconds, p.keyExtension.endSeconds)
 	expirySeconds = min(expirySeconds, cmp.Or(p.keyCutoff.pendingSeconds, expirySeconds))
 	p.scheduleEntry(time.Duration(expirySeconds) * time.Second)
 }

@@ -34,6 +34,8 @@ const (
 	CommandInsertMarks
 	// CommandExpireKeys ends the idempotency keys below an offset.
 	CommandExpireKeys
+	// CommandExtendKeys keeps all live idempotency keys for at least a number of seconds.
+	CommandExtendKeys
 	commandLimit
 )
 
@@ -42,7 +44,7 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0,
-		c == CommandInsertMarks, c == CommandExpireKeys:
+		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1

@@ -41,7 +41,7 @@ func (s *State) Restore(data []byte, suffix KeySuffix) error {
 		*s, knownOffset = State{}, 0
 	}
 	s.logState = restored
-	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
+	s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
 	s.pendingKeys.push(selectKeys(suffix.Keys, knownOffset, s.NextOffset()))
 	s.RestoreKeys()
 	return nil
@@ -53,7 +53,7 @@ func (s *State) RestoreKeys() (isComplete bool) {
 	for range min(s.pendingKeys.count, restoreStepKeys) {
 		if key := s.pendingKeys.pop(); s.IsKeyLive(key) {
 			// This frees expired keys as fast as new ones arrive.
-			s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
+			s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
 			s.keys.limitExpiry(key.ExpirySeconds)
 			s.keys.insert(key)
 		}

@@ -12,7 +12,7 @@ type StoredRecords struct {
 	LastKey   Key
 	// MayHaveRecordProducers means that producers with CountsRecords may have appended. It needs state version 2.
 	MayHaveRecordProducers bool
-	// Earlier is nil, or the state after some of the records. The result takes over its cursors.
+	// Earlier is nil, or the state after some of the records. The result takes over its cursors and its key extension.
 	Earlier *AppliedState
 }
 
@@ -37,7 +37,9 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 	}}
 	if earlier := records.Earlier; earlier != nil {
 		state.cursors, state.cursorNameBytes = earlier.cursors, earlier.cursorNameBytes
-		// Only state version 3 encodes their revisions.
+		state.keyExtension = keyExtension{startTime: min(earlier.keyExtension.startTime, logTime), endSeconds: earlier.keyExtension.endSeconds}
+		state.lastKeyExpiry = max(expiry, state.keyExtension.endSeconds)
+		// Only state version 3 encodes the extension and the cursors' revisions.
 		state.producers.recordProducers.isVersion3 = earlier.producers.recordProducers.isVersion3
 	}
 	return state

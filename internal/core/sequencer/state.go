@@ -33,6 +33,7 @@ type logState struct {
 	// lastKeyExpiry keeps keys in expiry order when the window is shortened.
 	lastKeyExpiry uint32
 	keyCutoff     keyCutoff
+	keyExtension  keyExtension
 	producers     producerTable
 	cursors       map[string]cursorState
 	// cursorNameBytes is the total length of the keys of cursors.
@@ -71,7 +72,7 @@ func (s *logState) Cursors() map[string]uint64 {
 
 // IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
 func (s *logState) IsKeyLive(key *Key) bool {
-	return key.Offset < s.end.offset && key.isLive(s.logTime, s.keyCutoff.firstOffset)
+	return key.Offset < s.end.offset && key.isLive(s.getKeyTime(), s.keyCutoff.firstOffset)
 }
 
 func (s *logState) advanceTime(term uint64, stamp time.Duration) {
@@ -104,6 +105,7 @@ func (s *logState) storeRecords(payload *Payload) Result {
 
 func (s *logState) createKey(payload *Payload, offset uint64) Key {
 	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1))
+	s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, payload.keyWindowSeconds)
 	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: s.lastKeyExpiry}
 }
 
@@ -150,6 +152,8 @@ func (s *logState) executeControl(payload *Payload) {
 		s.producers.setQuota(payload.ExpectedOffset, s.logTime)
 	case CommandShortenKeys:
 		s.shortenKeys(payload.ExpectedOffset)
+	case CommandExtendKeys:
+		s.extendKeys(uint32(min(payload.ExpectedOffset, uint64(MaxDuration/time.Second))))
 	case CommandExpireKeys:
 		s.keyCutoff.firstOffset = max(s.keyCutoff.firstOffset, min(payload.ExpectedOffset, s.end.offset))
 	case CommandInsertMarks:
@@ -217,7 +221,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	}
 	s.restoreAllKeys()
 	s.advanceTime(term, payload.stamp)
-	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
+	s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
 	switch payload.Command {
 	case CommandAppend:
 		owner, result := s.producers.check(&payload, index, s.logTime)
@@ -233,7 +237,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
 		s.executeControl(&payload)
-		s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
+		s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
 		return Result{Outcome: OutcomeExecuted}
 	}
 }

@@ -1,0 +1,73 @@
+package fencing
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func (f fixture) tryRaiseWindow(node *virtual.Node) error {
+	request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(time.Hour.Milliseconds()))}
+	_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
+	return err
+}
+
+func (f fixture) raiseWindow() {
+	f.WaitUntil("the raise is confirmed", func(context.Context) error { return f.tryRaiseWindow(f.Nodes[0]) })
+}
+
+func (f fixture) powerCycleNodes() {
+	for _, node := range f.Nodes {
+		node.LosePower()
+	}
+	for _, node := range f.Nodes {
+		node.Start()
+	}
+}
+
+// requireExtendedKey repeats the fixture's first append after the window with which it was stored.
+func (f fixture) requireExtendedKey() {
+	time.Sleep(2 * replica.DefaultKeyWindow)
+	f.appendValues(f.FindLeader(testLog), testLog, "shared")
+	f.requireValues(testLog, "shared")
+	f.VerifyReplicas()
+}
+
+func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
+		require.NoError(t, f.tryRaiseWindow(f.Nodes[0]))
+		// The first start replays the extension, and the second finds it in a checkpoint.
+		for range 2 {
+			f.powerCycleNodes()
+			f.requireExtendedKey()
+		}
+		f.moveReplicas(f.ListOthers(f.FindReplicas(testLog)...))
+		f.requireExtendedKey()
+	})
+}
+
+func TestRepeatedRaiseExtendsKeysAfterAnUpgrade(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		f.lowerClusterVersion(ids.ClusterVersion2)
+		// The stopped node keeps the version from rising.
+		for _, node := range replicas {
+			node.Start()
+		}
+		f.appendValues(replicas[0], testLog, "shared")
+		for range 2 {
+			require.ErrorContains(t, f.tryRaiseWindow(replicas[0]), "after all nodes are upgraded")
+		}
+		// No running replica has seen the former window afterwards.
+		f.powerCycleNodes()
+		f.raiseWindow()
+		f.requireExtendedKey()
+	})
+}
