@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -86,10 +87,17 @@ func TestOldCopyOfDirectoryStaysOpenAsSuspect(t *testing.T) {
 
 	config := c.configs[id]
 	config.Directory = backup
+	logFile, err := os.CreateTemp(t.TempDir(), "messages")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, logFile.Close()) })
+	config.Logger = slog.New(slog.NewTextHandler(logFile, nil))
 	n, err := Open(config)
 	require.NoError(t, err)
 	c.nodes[id] = n
 	require.True(t, n.IsRollbackPossible())
+	messages, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	require.Contains(t, string(messages), "the newest segment is a copy")
 	require.Greater(t, n.computeAnnouncedPosition(), witnessedPosition)
 	// v0.2.0 would announce less, so it must refuse this directory and no other.
 	require.EqualValues(t, 2, n.transport.EncodeWitnesses()[0])

@@ -15,6 +15,9 @@ const positionBaseKey = "position-base-v1"
 
 // recordRollbackMark combines the evidence of a rollback, and makes the caller's part of it durable in the WAL.
 func (n *Node) recordRollbackMark(recovered *wal.Recovered) error {
+	if recovered.IsRollbackPossible {
+		n.config.Logger.Warn("the WAL may have lost writes, so the node is suspect", "reason", recovered.RollbackCause)
+	}
 	hasNewEvidence := n.config.IsRollbackPossible
 	position := n.wal.DurablePosition()
 	if n.config.CleanStopPosition != 0 && position != n.config.CleanStopPosition {

@@ -37,13 +37,44 @@ func computeBlockChecksum(block []byte) uint64 {
 
 // recordBlocks states that the file holds the whole blocks at offset.
 func (s *segment) recordBlocks(blocks []byte, offset int64) {
-	if s.blockChecksums == nil {
-		s.blockChecksums = make([]uint64, s.capacityBytes/vfs.BlockBytes)
+	if missingCount := int(s.capacityBytes/vfs.BlockBytes) - len(s.blockChecksums); missingCount > 0 {
+		s.blockChecksums = append(s.blockChecksums, make([]uint64, missingCount)...)
 	}
 	for index := int(offset / vfs.BlockBytes); index < len(s.blockChecksums) && len(blocks) > 0; index++ {
 		s.blockChecksums[index] = computeBlockChecksum(blocks[:vfs.BlockBytes])
 		blocks = blocks[vfs.BlockBytes:]
 	}
+}
+
+func (s *segment) isScanned() bool { return s.scannedBytes >= s.capacityBytes }
+
+// scanNextBlocks records as many blocks from scannedBytes on as fit into buffer.
+func (s *segment) scanNextBlocks(buffer []byte) error {
+	blocks := buffer[:min(int64(len(buffer)), s.capacityBytes-s.scannedBytes)]
+	count, err := vfs.ReadAroundDamage(s.file, blocks, s.scannedBytes, func(int64) {})
+	if err != nil {
+		return err
+	}
+	clear(blocks[count:])
+	s.recordBlocks(blocks, s.scannedBytes)
+	s.scannedBytes += int64(len(blocks))
+	return nil
+}
+
+// scanRemainingBlocks records the blocks of segments that the replay has not read.
+func scanRemainingBlocks(segments []*segment) error {
+	var buffer []byte
+	for _, s := range segments {
+		for !s.isScanned() {
+			if buffer == nil {
+				buffer = vfs.NewAlignedBuffer(scanWindowBytes)
+			}
+			if err := s.scanNextBlocks(buffer); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // getBlockChecksum returns 0 if the contents at offset are unknown.

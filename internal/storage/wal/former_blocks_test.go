@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/rand"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,4 +63,74 @@ func TestWriteWithoutItsTrailerDiffersFromAnErasure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTornWriteInASpareOfTheLastProcessIsNoRollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemFS()
+		options := Options{FS: fileSystem, Directory: testDirectory, MaxSegmentBytes: 1 << 20}
+		w, _ := openWAL(t, options)
+		writeRandomEntry := func(index uint64, sizeBytes int) {
+			entries := makeEntries(index, 1, sizeBytes)
+			_, _ = rand.Read(entries[0].Data) // It never fails.
+			batch := NewBatch()
+			batch.AddEntries(1, testReplica, entries)
+			require.NoError(t, w.Write(batch))
+			time.Sleep(sealDelay / 2)
+		}
+		getActiveSequence := func() uint32 {
+			synctest.Wait()
+			return w.index.segments[len(w.index.segments)-1].sequence
+		}
+		// Large frames leave no former header near the torn write, which would prove the tear by itself.
+		for index := range uint64(60) {
+			writeRandomEntry(index+1, 100_000)
+		}
+		// This replaces all entries, which frees more files than Open scans.
+		writeRandomEntry(1, 1)
+		time.Sleep(time.Minute)
+		require.NoError(t, w.Close())
+		formerFileCount := len(readFiles(t, fileSystem))
+		w, _ = openWAL(t, options)
+		for range 8 {
+			for formerSequence := getActiveSequence(); getActiveSequence() == formerSequence; {
+				writeRandomEntry(1, 20_000)
+			}
+			last := NewBatch()
+			last.SetValue("key", nil)
+			write := captureLastWrite(t, w, fileSystem, last)
+			torn := write.tearWrite(t, func(sectorIndex int) bool { return sectorIndex < vfs.BlockBytes/vfs.SectorBytes })
+			reopened, recovered := openWAL(t, newTestOptions(torn))
+			require.NoError(t, reopened.Close())
+			require.False(t, recovered.IsRollbackPossible, "path=%s", write.path)
+		}
+		require.Equal(t, formerFileCount, len(readFiles(t, fileSystem)), "the spares must be reused")
+	})
+}
+
+// A replay reads a segment only up to its last frame, which is near its start if the next frame did not fit.
+func TestOpenRecordsEveryBlockOfEveryFile(t *testing.T) {
+	const segmentBytes = 2 * scanWindowBytes
+	synctest.Test(t, func(t *testing.T) {
+		options := Options{FS: vfs.NewMemFS(), Directory: testDirectory, MaxSegmentBytes: segmentBytes}
+		w, _ := openWAL(t, options)
+		for index, sizeBytes := range []int{segmentBytes * 7 / 8, segmentBytes / 4, segmentBytes * 7 / 8} {
+			time.Sleep(time.Minute)
+			batch := NewBatch()
+			batch.AddEntries(1, testReplica, makeEntries(uint64(index+1), 1, sizeBytes))
+			require.NoError(t, w.Write(batch))
+		}
+		require.NoError(t, w.Close())
+		w, _ = openWAL(t, options)
+		require.NoError(t, w.Close())
+		require.Len(t, w.index.segments, 3)
+		for _, s := range w.index.segments {
+			data, err := vfs.ReadFile(options.FS, s.path)
+			require.NoError(t, err)
+			for offset := int64(0); offset < s.capacityBytes; offset += vfs.BlockBytes {
+				require.Equal(t, computeBlockChecksum(data[offset:][:vfs.BlockBytes]), s.getBlockChecksum(offset),
+					"path=%s offset=%d", s.path, offset)
+			}
+		}
+	})
 }

@@ -29,6 +29,8 @@ type segmentPool struct {
 	// isFull is set while the spares are below their target for lack of space.
 	isFull     atomic.Bool
 	totalBytes atomic.Int64
+	// unscannedSpares are spares of the last process that lack their blockChecksums. They belong to the allocator.
+	unscannedSpares []*segment
 
 	mutex      sync.Mutex
 	spares     []*segment
@@ -129,6 +131,8 @@ func (p *segmentPool) countSpareBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
+func (p *segmentPool) needsSpares() bool { return p.countSpareBytes() < 2*p.computeSegmentBytes() }
+
 // runAllocator keeps the spares between their lower and upper targets until stop is closed.
 func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 	for {
@@ -206,9 +210,36 @@ func (p *segmentPool) removeSpare(stop <-chan struct{}) (isRemoved bool, err err
 	return true, p.removeSegment(spare)
 }
 
+// scanSpares makes the unscannedSpares available.
+func (p *segmentPool) scanSpares(stop <-chan struct{}) error {
+	for len(p.unscannedSpares) > 0 {
+		spare := p.unscannedSpares[0]
+		buffer := vfs.NewAlignedBuffer(fillerBytes)
+		for !spare.isScanned() {
+			request := p.options.Scheduler.Submit(iosched.Maintenance, fillerBytes)
+			err := ErrClosed
+			select {
+			case <-request.Granted():
+				err = spare.scanNextBlocks(buffer)
+			case <-stop:
+			}
+			request.Finish()
+			if err != nil {
+				return err
+			}
+		}
+		p.unscannedSpares = p.unscannedSpares[1:]
+		p.addSpares(spare)
+	}
+	return nil
+}
+
 func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
+	if err := p.scanSpares(stop); err != nil {
+		return err
+	}
 	prewrite := func(created *segment) error { return p.prewriteSegment(created, stop) }
-	for p.countSpareBytes() < 2*p.computeSegmentBytes() {
+	for p.needsSpares() {
 		created, err := p.createSegment(p.computeSegmentBytes(), prewrite)
 		if err != nil {
 			return err

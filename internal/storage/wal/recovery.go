@@ -92,6 +92,9 @@ func (r *recovery) run() error {
 	}
 	r.result.RollbackExceptions, r.result.IsRollbackPossible = r.result.Values[rollbackMarkKey]
 	delete(r.result.Values, rollbackMarkKey)
+	if r.result.IsRollbackPossible && r.result.RollbackCause == "" {
+		r.result.RollbackCause = "an earlier start has set the rollback mark"
+	}
 	return r.index.finishReplay(r.result)
 }
 
@@ -111,7 +114,9 @@ func (r *recovery) judgeTail() (tailVerdict, error) {
 	r.result.HasTornTail = r.tail.next != nil || r.tornSegment != nil
 	verdict, err := r.tail.judge(r.last, r.bySequence[r.last.sequence].capacityBytes, marker)
 	r.result.HasNoTrailer = verdict.hasNoTrailer
-	verdict.isExtentUnknown = verdict.isExtentUnknown || r.isOverwritten(marker)
+	if r.isOverwritten(marker) {
+		verdict.rollbackCause = "the files were modified after the last recorded write"
+	}
 	return verdict, err
 }
 

@@ -32,6 +32,8 @@ type Recovered struct {
 	// wrote, or the last write is unreadable together with its identity. It stays true across restarts until a batch
 	// with ClearRollbackMark is durable.
 	IsRollbackPossible bool
+	// RollbackCause describes the evidence for IsRollbackPossible.
+	RollbackCause string
 	// RollbackExceptions is the argument of Batch.NarrowRollbackMark.
 	RollbackExceptions []byte
 	// HasTornTail is true if the last frame was invalid. IsRollbackPossible and the vote floors have the result.

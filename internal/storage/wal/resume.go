@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -65,7 +66,10 @@ func (r *recovery) openMarker() (err error) {
 // buildLossBatch returns the records that replace an uncertain frame and that persist a possible rollback.
 func (r *recovery) buildLossBatch(verdict tailVerdict) (*Batch, error) {
 	batch := new(Batch)
-	isRollbackPossible := verdict.isExtentUnknown || r.last.inode != r.active.inode
+	r.result.RollbackCause = verdict.rollbackCause
+	if r.last.inode != r.active.inode {
+		r.result.RollbackCause = fmt.Sprintf("the newest segment is a copy: inode=%d expectedInode=%d", r.active.inode, r.last.inode)
+	}
 	if verdict.uncertain != nil {
 		// A peer may have witnessed this position. The vote floors account for what it lacks.
 		r.position.Store(verdict.uncertain.position)
@@ -73,29 +77,40 @@ func (r *recovery) buildLossBatch(verdict tailVerdict) (*Batch, error) {
 		if err != nil {
 			return nil, err
 		}
-		isRollbackPossible = isRollbackPossible || !hasIdentity
+		if !hasIdentity {
+			r.result.RollbackCause = cmp.Or(r.result.RollbackCause, "the last frame is invalid together with its identity")
+		}
 	}
 	// Version 1 acknowledged the first frame of a segment like any other.
-	if isRollbackPossible || (r.tornSegment != nil && r.last.isVersion1()) {
+	if r.tornSegment != nil && r.last.isVersion1() {
+		r.result.RollbackCause = cmp.Or(r.result.RollbackCause, "the first frame of a segment of format version 1 is invalid")
+	}
+	if r.result.RollbackCause != "" {
 		batch.SetValue(rollbackMarkKey, nil)
 	}
 	batch.changesLog = false
 	return batch, nil
 }
 
-// collectSpares hands the unused files to the pool, except tornSegment.
+// collectSpares hands the unused files to the pool, except tornSegment. Every file is scanned before the writer can use
+// it. The allocator scans the spares beyond the pool's lower target, so that they do not delay the start.
 func (r *recovery) collectSpares() error {
 	for _, s := range r.files {
 		if s == r.tornSegment || slices.Contains(r.index.segments, s) {
 			continue
 		}
-		if s.capacityBytes > 0 {
+		switch {
+		case s.capacityBytes == 0:
+			if err := r.pool.removeSegment(s); err != nil {
+				return err
+			}
+		case s.isScanned() || r.pool.needsSpares():
 			r.pool.addSpares(s)
-		} else if err := r.pool.removeSegment(s); err != nil {
-			return err
+		default:
+			r.pool.unscannedSpares = append(r.pool.unscannedSpares, s)
 		}
 	}
-	return nil
+	return scanRemainingBlocks(slices.Concat(r.index.segments, r.pool.spares))
 }
 
 // writeLossBatch writes batch as the first frame of a new segment, which supersedes the tail of the active one

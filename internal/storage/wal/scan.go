@@ -45,6 +45,7 @@ func (w *scanWindow) read(start, end int64) ([]byte, error) {
 		}
 		clear(missing[count:])
 		w.segment.recordBlocks(missing, start+keptBytes)
+		w.segment.scannedBytes = max(w.segment.scannedBytes, readEnd)
 		w.start = start
 		w.data = w.buffer[:readEnd-start]
 	}

@@ -25,6 +25,8 @@ type segment struct {
 	capacityBytes int64
 	// blockChecksums has the known contents; see recordBlocks. It belongs to the goroutine that may write the file.
 	blockChecksums []uint64
+	// scannedBytes is the length of the prefix that has been read, in a file that Open found.
+	scannedBytes int64
 	// readerCount delays the reuse or removal of a retired segment. It increases only under index.mutex.
 	readerCount atomic.Int32
 

@@ -81,8 +81,8 @@ func (w *scanWindow) scanTail(last *frameHeader, end address, salt uint64) (tail
 type tailVerdict struct {
 	// uncertain is an invalid last frame that may have been durable.
 	uncertain *frameHeader
-	// isExtentUnknown means that frames of unknown contents may have been durable.
-	isExtentUnknown bool
+	// rollbackCause, unless empty, is why frames of unknown contents may have been durable.
+	rollbackCause string
 	// hasNoTrailer is Recovered.HasNoTrailer.
 	hasNoTrailer bool
 }
@@ -103,8 +103,14 @@ func (t tail) judge(last frameHeader, capacityBytes int64, marker endMarker) (ve
 		return verdict, nil
 	}
 	verdict.hasNoTrailer = t.mayHideSuccessor(reached, capacityBytes)
-	// A frame and its trailer take two blocks, so that one unreadable block cannot hide them.
-	verdict.isExtentUnknown = reached.computeTrailerEnd() > capacityBytes || t.unreadableBlockCount > 1 ||
-		verdict.hasNoTrailer
+	switch {
+	case reached.computeTrailerEnd() > capacityBytes:
+		verdict.rollbackCause = "the newest segment is truncated"
+	case t.unreadableBlockCount > 1:
+		// A frame and its trailer take two blocks, so that one unreadable block cannot hide them.
+		verdict.rollbackCause = "blocks after the last frame are unreadable"
+	case verdict.hasNoTrailer:
+		verdict.rollbackCause = "the last frame has no trailer, so later frames may have been erased"
+	}
 	return verdict, nil
 }

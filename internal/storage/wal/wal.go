@@ -167,7 +167,7 @@ func (w *WAL) Close() error {
 		}
 		w.queueMutex.Unlock()
 		w.closeErr = errors.Join(w.closeErr, w.marker.file.Close())
-		for _, s := range slices.Concat(w.index.segments, w.pool.spares) {
+		for _, s := range slices.Concat(w.index.segments, w.pool.spares, w.pool.unscannedSpares) {
 			w.closeErr = errors.Join(w.closeErr, s.close())
 		}
 	})
