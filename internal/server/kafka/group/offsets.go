@@ -24,6 +24,9 @@ const earliestOffset = -2
 // storedOffset is librdkafka's value for an offset that it has yet to fetch.
 const storedOffset = -1000
 
+// firstUnstableOffsetVersion is the version of OffsetFetch that introduced UNSTABLE_OFFSET_COMMIT.
+const firstUnstableOffsetVersion = 7
+
 // OffsetCommit sets the group's cursors. A cursor has no metadata, so that is dropped.
 func (s *Service) OffsetCommit(
 	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
@@ -141,7 +144,7 @@ func (s *Service) OffsetFetch(
 		for index, partition := range topic.Partitions {
 			fetched := describeCursor(partition, cursors[index], groupErr)
 			if request.Topics != nil || fetched.Offset != noOffset {
-				if request.RequireStable {
+				if request.Version >= firstUnstableOffsetVersion {
 					markForRetry(&fetched)
 				}
 				result.Partitions = append(result.Partitions, fetched)

@@ -65,17 +65,22 @@ func TestStaleCatalogWaivesNoRight(t *testing.T) {
 	})
 }
 
-func TestFailedFetchOfStableOffsetsMarksEachPartitionForRetry(t *testing.T) {
+func TestFailedOffsetFetchMarksEachPartitionForRetry(t *testing.T) {
 	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
 		first.service.config.ListPartitions = listTwoPartitions
 		first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-1"}
 		for _, expected := range []struct {
+			version        int16
 			requiresStable bool
 			errorCode      int16
 			offset         int64
-		}{{true, kerr.UnstableOffsetCommit.Code, -1000}, {false, kerr.CoordinatorLoadInProgress.Code, -1}} {
+		}{
+			{7, true, kerr.UnstableOffsetCommit.Code, -1000},
+			{7, false, kerr.UnstableOffsetCommit.Code, -1000},
+			{6, false, kerr.CoordinatorLoadInProgress.Code, -1},
+		} {
 			response := first.service.OffsetFetch(t.Context(), first.getClient(), &kmsg.OffsetFetchRequest{
-				Group: testGroup, RequireStable: expected.requiresStable,
+				Version: expected.version, Group: testGroup, RequireStable: expected.requiresStable,
 				Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{0, 1}}},
 			})
 			require.Equal(t, kerr.CoordinatorLoadInProgress.Code, response.ErrorCode)
