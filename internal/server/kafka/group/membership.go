@@ -105,6 +105,7 @@ func newMember(client Client, request *kmsg.JoinGroupRequest, limitBytes int) (*
 		canSkipAssignment: request.Version >= firstSkipAssignmentVersion,
 		joinWaiter:        make(waiter[*kmsg.JoinGroupResponse], 1),
 	}
+	m.mayLackID = request.MemberID == "" && m.InstanceID == ""
 	if m.RebalanceTimeout <= 0 {
 		m.RebalanceTimeout = m.SessionTimeout
 	}

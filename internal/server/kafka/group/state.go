@@ -63,6 +63,8 @@ type member struct {
 	Assignment []byte
 
 	canSkipAssignment bool
+	// mayLackID is true for a dynamic member until it has sent a request with its ID. It has received no assignment.
+	mayLackID bool
 	// sessionDeadline does not apply while the member has a waiting request.
 	sessionDeadline time.Time
 	joinWaiter      waiter[*kmsg.JoinGroupResponse]
@@ -167,6 +169,7 @@ func (g *group) renewSession(id identity, now time.Time) (*member, error) {
 	if id.generation != g.Generation {
 		return nil, kerr.IllegalGeneration
 	}
+	m.mayLackID = false
 	m.sessionDeadline = now.Add(m.SessionTimeout)
 	return m, nil
 }

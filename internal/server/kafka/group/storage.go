@@ -133,9 +133,28 @@ func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
 	return groups, nil
 }
 
+// selectStoredState returns the state from which the next coordinator continues. During a rebalance, it omits the members
+// that may lack their ID: they would join under another one, and the group would wait for the first until its session
+// timeout. The group's leader may already count on them, so the stored rebalance is back in phaseJoining.
+func (g *group) selectStoredState() *group {
+	if g.Phase == phaseStable {
+		return g
+	}
+	stored := *g
+	stored.Members = maps.Clone(g.Members)
+	maps.DeleteFunc(stored.Members, func(_ string, m *member) bool { return m.mayLackID })
+	if len(stored.Members) == 0 {
+		stored.Phase = phaseEmpty
+		stored.Protocol = ""
+	} else if len(stored.Members) < len(g.Members) {
+		stored.Phase = phaseJoining
+	}
+	return &stored
+}
+
 // storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
 func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
-	stored, version := storedGroup{group: g}, byte(formatVersion1)
+	stored, version := storedGroup{group: g.selectStoredState()}, byte(formatVersion1)
 	if len(g.deletions) > 0 && canStoreDeletions(l.cluster) {
 		stored.Deletions, version = g.deletions, formatVersion
 	}
