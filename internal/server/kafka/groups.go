@@ -39,7 +39,10 @@ func newGroupAPI[Request kmsg.Request, Response kmsg.Response](
 }
 
 func (c *call) describeGroupClient() group.Client {
-	return group.Client{Rights: c.caller, ID: c.clientID, Host: c.clientHost, IsLate: c.age.isLate}
+	return group.Client{
+		Rights: c.caller, ID: c.clientID, Host: c.clientHost, IsLate: c.age.isLate,
+		HasQueuedRequests: len(c.queuedExchanges) > 0,
+	}
 }
 
 func (s *Server) findCoordinators(

@@ -29,6 +29,8 @@ type call struct {
 	clientID string
 	// age is not set for Produce.
 	age requestAge
+	// queuedExchanges is the connection's queue, of which a handler only reads the length. It is not set for Produce.
+	queuedExchanges <-chan *exchange
 	// node is the local node, and not nil.
 	node *node.Node
 }
@@ -84,6 +86,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 		return c.startProduce(ctx, &sender, header, produceRequest, body)
 	}
 	sender.age = c.newRequestAge()
+	sender.queuedExchanges = c.exchanges
 	sender.clientID = string(clientID)
 	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
 	if err == nil {

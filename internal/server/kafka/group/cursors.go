@@ -86,7 +86,9 @@ func (s *Service) startCall(
 	calls.Go(func() error {
 		defer onDone()
 		defer s.cursorCalls.Release(1)
+		startTime := time.Now()
 		cursor.err = convertCursorError(call(cursor))
+		s.timeouts.recordCall(ctx, cursor.log.ID, time.Since(startTime), cursor.err)
 		return nil
 	})
 }

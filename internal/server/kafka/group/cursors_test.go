@@ -37,7 +37,7 @@ func (l delayedTokenLogs) UpdateCursor(
 }
 
 func listTwoPartitions(topic string) []*catalog.Log {
-	return []*catalog.Log{{Name: topic + "-0"}, {Name: topic + "-1"}}
+	return []*catalog.Log{{ID: 10, Name: topic + "-0"}, {ID: 11, Name: topic + "-1"}}
 }
 
 // startDelayedCommit commits offset 5 in partitions 1 and 0. The channel receives their errors, indexed by partition.

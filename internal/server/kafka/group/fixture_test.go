@@ -196,6 +196,8 @@ type consumer struct {
 	memberID   string
 	generation int32
 	isLate     bool
+
+	hasQueuedRequests bool
 }
 
 func newConsumer(t *testing.T, service *Service) *consumer {
@@ -203,7 +205,9 @@ func newConsumer(t *testing.T, service *Service) *consumer {
 }
 
 func (c *consumer) getClient() Client {
-	return Client{Rights: &c.rights, ID: "test", IsLate: func() bool { return c.isLate }}
+	return Client{
+		Rights: &c.rights, ID: "test", IsLate: func() bool { return c.isLate }, HasQueuedRequests: c.hasQueuedRequests,
+	}
 }
 
 // startJoin returns once the request waits or has its answer. finishJoin waits for that answer.

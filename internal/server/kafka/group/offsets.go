@@ -52,6 +52,7 @@ func (s *Service) OffsetCommit(
 			cursors = append(cursors, cursor)
 		}
 	}
+	s.timeouts.failCursorsIfQueued(client, cursors)
 	s.fetchFirstOffsets(ctx, earliestCursors)
 	id := newIdentity(request.MemberID, request.InstanceID, request.Generation)
 	// No generation fences a commit from outside the group, such as a reset of its offsets.
@@ -122,6 +123,7 @@ func (s *Service) OffsetFetch(
 	topics, groupErr := s.selectFetchedTopics(ctx, client, request)
 	cursors := s.findCursors(client, catalog.RightRead, topics)
 	if groupErr == nil {
+		s.timeouts.failCursorsIfQueued(client, cursors)
 		s.fetchCursors(ctx, request.Group, cursors)
 		// Clients repeat the request after an error of the group, but give up after one of a partition.
 		groupErr = findTransientError(cursors)

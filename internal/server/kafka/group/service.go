@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
@@ -75,6 +76,8 @@ type Client struct {
 	Host string
 	// IsLate reports whether the sender may have given up on an administrative request.
 	IsLate func() bool
+	// HasQueuedRequests is true if later requests of the connection were waiting when this one began.
+	HasQueuedRequests bool
 }
 
 // checkChangeDeadline returns an error that clients retry. It belongs in the change that decides the request.
@@ -91,11 +94,13 @@ type Service struct {
 	coordinators [logCount]*coordinator
 	// cursorCalls has a unit acquired for each running call of Config.Logs about a cursor.
 	cursorCalls *semaphore.Weighted
+	timeouts    partitionTimeouts
 }
 
 // New returns a Service, which the caller must close.
 func New(config Config) *Service {
 	s := &Service{config: config, cursorCalls: semaphore.NewWeighted(maxCursorCalls)}
+	s.timeouts.expiryTimes = map[ids.LogID]time.Time{}
 	for index := range s.coordinators {
 		s.coordinators[index] = newCoordinator(&s.config, logNamePrefix+strconv.Itoa(index))
 	}
