@@ -8,6 +8,6 @@
   librdkafka asks again. With -1 it [would skip records](bug-kafka-groups-3-unavailable-partition.md). Java and franz-go act on the group's error first.
 - **Reproduction:** freeze a partition's only node, and call `incremental_assign` for that partition and then for another. librdkafka 2.17 read 6 of 12 records
   before the fix, and reads all from the committed offsets now.
-- **Limits, from librdkafka's source:** it still reports the error. It still drops the partitions if the connection breaks instead, as with any broker, or with
-  `isolation.level=read_uncommitted`, whose request resembles those of clients that do not know the error.
-- **Test:** `TestFailedFetchOfStableOffsetsMarksEachPartitionForRetry`.
+- **Limits, from librdkafka's source:** it still reports the error. It still drops the partitions if the connection breaks instead, as with any broker.
+  `isolation.level=read_uncommitted` needed [a later fix](bug-subscribers-3-read-uncommitted.md).
+- **Test:** `TestFailedOffsetFetchMarksEachPartitionForRetry`.
