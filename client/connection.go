@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/socket"
+	"github.com/saltmarsh/weir/internal/tunnel"
 )
 
 // readBufferBytes is gRPC's default. The buffer lies below package framing, which reads one frame at a time.
@@ -54,7 +55,7 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 	var err error
 	switch dial := s.node.client.config.dial; {
 	case s.relay != nil:
-		netConn, err = s.relay.openTunnel(s.lifetime, address)
+		netConn, err = tunnel.Open(s.lifetime, s.relay.service, address)
 	case dial != nil:
 		netConn, err = dial(ctx, address)
 	default:

@@ -176,6 +176,10 @@ func (m *fakeMember) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.fixture.members[id].connection, nil
 }
 
+func (m *fakeMember) SelectConnection(id ids.NodeID) (*grpc.ClientConn, error) {
+	return m.Connection(id)
+}
+
 func (m *fakeMember) FindLeadership(log ids.LogID) node.Leadership {
 	return node.Leadership{Node: m.Leader(log)}
 }

@@ -80,6 +80,7 @@ type Cluster interface {
 	ResolveLog(ctx context.Context, name string) (*catalog.Log, error)
 	NodeID() ids.NodeID
 	Connection(node ids.NodeID) (*grpc.ClientConn, error)
+	SelectConnection(node ids.NodeID) (*grpc.ClientConn, error)
 	FindTunnelHop(target ids.NodeID) ids.NodeID
 	Ready() bool
 }

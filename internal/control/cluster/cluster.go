@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,8 @@ type Cluster struct {
 	connections *connectionPool
 	member      *membership.Member
 	metrics     *metrics
+	// tunnels holds the connections that pass through a third node.
+	tunnels *connectionPool
 
 	session atomic.Pointer[session]
 
@@ -111,8 +114,10 @@ func Open(config Config) (*Cluster, error) {
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
 	c.connections = newConnectionPool(clusterHeader{c}, config.DialOptions)
+	c.tunnels = newConnectionPool(clusterHeader{c},
+		append(slices.Clip(config.DialOptions), grpc.WithContextDialer(c.dialTunnel)))
 	c.Client = catalogsync.NewClient(catalogsync.Config{
-		Cache: c.catalog, DialNode: c.dialNode, FindLocalLeader: c.findCatalogLeader,
+		Cache: c.catalog, DialNode: c.dialNodeOverAnyPath, FindLocalLeader: c.findCatalogLeader,
 		NewNotMemberError: func() error { return c.member.NewNotMemberError() },
 	})
 	c.durableCopy = &catalogsync.DurableCopy{Directory: directory, Cache: c.catalog, Logger: c.logger}
@@ -147,7 +152,7 @@ func validateNames(name, zone string) error {
 func (c *Cluster) Close() error {
 	c.cancel()
 	<-c.stopped
-	return errors.Join(c.closeErr, c.connections.close(), c.directory.Close())
+	return errors.Join(c.closeErr, c.connections.close(), c.tunnels.close(), c.directory.Close())
 }
 
 // Init founds a cluster; see membership.Member.Init.
@@ -214,11 +219,15 @@ func (c *Cluster) ResolveLog(ctx context.Context, name string) (*catalog.Log, er
 
 // Connection returns a shared connection to a node's gRPC address. The caller must not close it.
 func (c *Cluster) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
+	return c.getConnection(c.connections, id)
+}
+
+func (c *Cluster) getConnection(pool *connectionPool, id ids.NodeID) (*grpc.ClientConn, error) {
 	member := c.lookUpNode(c.Catalog(), id)
 	if member == nil {
 		return nil, fmt.Errorf("%w: node ID %d", catalog.ErrNodeNotFound, id)
 	}
-	return c.connections.get(member.Address)
+	return pool.get(member.Address)
 }
 
 // announcementExpiry outlasts the interval at which a node repeats its announcement. One that has returned to its

@@ -107,7 +107,18 @@ func (p *connectionPool) close() error {
 }
 
 func (c *Cluster) dialNode(id ids.NodeID) (catalogsync.NodeClient, error) {
-	connection, err := c.Connection(id)
+	return c.newNodeClient(id, c.Connection)
+}
+
+// dialNodeOverAnyPath is dialNode with the connection of SelectConnection.
+func (c *Cluster) dialNodeOverAnyPath(id ids.NodeID) (catalogsync.NodeClient, error) {
+	return c.newNodeClient(id, c.SelectConnection)
+}
+
+func (c *Cluster) newNodeClient(
+	id ids.NodeID, getConnection func(ids.NodeID) (*grpc.ClientConn, error),
+) (catalogsync.NodeClient, error) {
+	connection, err := getConnection(id)
 	if err != nil {
 		return catalogsync.NodeClient{}, err
 	}

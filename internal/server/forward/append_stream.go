@@ -62,11 +62,11 @@ func newAppendStream(leaderName string) *appendStream {
 }
 
 // run returns once the stream has been idle for streamIdleInterval, as a failed one is, or the node stops.
-func (s *appendStream) run(ctx context.Context, config *Config, leader ids.NodeID) {
+func (s *appendStream) run(ctx context.Context, config *Config, connection *grpc.ClientConn) {
 	// With this header the leader does not count the outcomes, which this node does.
 	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, weirv1.StreamVersionHeader, "1"))
 	defer cancel()
-	go func() { s.failAppends(s.exchangeMessages(ctx, config.Cluster, leader)) }()
+	go func() { s.failAppends(s.exchangeMessages(ctx, connection)) }()
 	for isClosed := false; !isClosed; {
 		previousRequestID := s.getLastRequestID()
 		select {
@@ -96,11 +96,7 @@ func (s *appendStream) maybeClose(previousRequestID uint64) (isClosed bool) {
 }
 
 // exchangeMessages returns the error that ends the call.
-func (s *appendStream) exchangeMessages(ctx context.Context, cluster Cluster, leader ids.NodeID) error {
-	connection, err := cluster.Connection(leader)
-	if err != nil {
-		return err
-	}
+func (s *appendStream) exchangeMessages(ctx context.Context, connection *grpc.ClientConn) error {
 	call, err := weirv1.NewLogServiceClient(connection).AppendStream(ctx, grpc.ForceCodecV2(weirv1.Codec{}))
 	if err != nil {
 		return err

@@ -33,7 +33,7 @@ var errNoLeader = errors.New("no leader was reached")
 type Cluster interface {
 	Catalog() *catalog.State
 	NodeID() ids.NodeID
-	Connection(node ids.NodeID) (*grpc.ClientConn, error)
+	SelectConnection(node ids.NodeID) (*grpc.ClientConn, error)
 }
 
 // Config holds a Forwarder's dependencies. All fields are required.
@@ -151,11 +151,15 @@ func (c Call[Response]) runAttempt(
 	if leader == 0 || leader == self {
 		return response, false, errNoLeader
 	}
+	connection, err := f.config.Cluster.SelectConnection(leader)
+	if err != nil {
+		return response, false, errNoLeader
+	}
 	isIdempotent = !c.isWrite || (c.makeIdempotent != nil && c.makeIdempotent(log.ID))
 	var stream *appendStream
 	if c.sendOnStream != nil && isFirstAttempt {
 		var target *destination
-		target, stream = f.streams.acquire(ctx, &f.config, leader)
+		target, stream = f.streams.acquire(ctx, &f.config, leader, connection)
 		defer f.streams.release(target)
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -169,7 +173,7 @@ func (c Call[Response]) runAttempt(
 		response, err = c.sendOnStream(ctx, stream, log.ID)
 	}
 	if stream == nil || errors.Is(err, errNotStreamed) {
-		response, err = c.sendAttempt(ctx, f, leader)
+		response, err = c.sendAttempt(ctx, f, leader, connection)
 	}
 	if err == nil {
 		f.leaders.store(log.ID, leader)
@@ -179,12 +183,8 @@ func (c Call[Response]) runAttempt(
 
 // sendAttempt sends the call to the presumed leader. It returns errNoLeader if the call certainly had no effect there.
 func (c Call[Response]) sendAttempt(
-	ctx context.Context, f *Forwarder, leader ids.NodeID,
+	ctx context.Context, f *Forwarder, leader ids.NodeID, connection *grpc.ClientConn,
 ) (response Response, err error) {
-	connection, err := f.config.Cluster.Connection(leader)
-	if err != nil {
-		return response, errNoLeader
-	}
 	client := weirv1.NewLogServiceClient(connection)
 	if c.setSendTime != nil {
 		sendTime, err := f.clocks.estimateTime(ctx, leader, client)

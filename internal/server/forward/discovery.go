@@ -93,7 +93,7 @@ func (f *Forwarder) isLeaderOf(ctx context.Context, id ids.NodeID, log *catalog.
 	if candidate == nil {
 		return false
 	}
-	connection, err := f.config.Cluster.Connection(id)
+	connection, err := f.config.Cluster.SelectConnection(id)
 	if err != nil {
 		return false
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"google.golang.org/grpc"
+
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -16,6 +18,8 @@ const minStreamAppends = 4
 type destinationKey struct {
 	leader        ids.NodeID
 	authorization string
+	// connection changes with the path to leader. The stream of the former path then becomes idle and ends.
+	connection *grpc.ClientConn
 }
 
 // destination is guarded by streamPool.mutex.
@@ -35,9 +39,9 @@ type streamPool struct {
 
 // acquire counts an append of the incoming call in ctx, until the call of release. stream may be nil.
 func (p *streamPool) acquire(
-	ctx context.Context, config *Config, leader ids.NodeID,
+	ctx context.Context, config *Config, leader ids.NodeID, connection *grpc.ClientConn,
 ) (target *destination, stream *appendStream) {
-	key := destinationKey{leader: leader, authorization: security.GetAuthorization(ctx)}
+	key := destinationKey{leader: leader, authorization: security.GetAuthorization(ctx), connection: connection}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target = p.destinations[key]
@@ -64,7 +68,7 @@ func (p *streamPool) release(target *destination) {
 }
 
 func (p *streamPool) runStream(ctx context.Context, config *Config, target *destination, stream *appendStream) {
-	stream.run(ctx, config, target.key.leader)
+	stream.run(ctx, config, target.key.connection)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	target.stream = nil

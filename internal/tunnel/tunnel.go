@@ -1,4 +1,4 @@
-package client
+package tunnel
 
 import (
 	"bytes"
@@ -8,14 +8,17 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-// openTunnel returns a connection to address through the session's node. It lasts until lifetime or the session ends.
-func (s *session) openTunnel(lifetime context.Context, address string) (net.Conn, error) {
-	stream, err := s.service.Tunnel(lifetime)
+// Open returns a connection to address through relay. It lasts until it is closed, lifetime ends or the call fails.
+func Open(lifetime context.Context, relay weirv1.LogServiceClient, address string) (net.Conn, error) {
+	lifetime, cancel := context.WithCancel(lifetime)
+	stream, err := relay.Tunnel(lifetime)
 	if err != nil {
+		cancel()
 		return nil, err
 	}
 	connection, streamEnd := net.Pipe()
 	go func() {
+		defer cancel()
 		defer streamEnd.Close()
 		buffer := make([]byte, weirv1.MaxTunnelDataBytes)
 		err := stream.Send(&weirv1.TunnelRequest{Address: address})
