@@ -11,7 +11,7 @@ pre-votes, because the leader's node answered.
 ## Fix
 
 A pre-vote shows that its sender is alive and has no leader. While pre-votes arrive, a follower treats its leader as failed if that node is degraded, its fsync
-or apply takes a second, and a quorum is responsive and not stalled. It follows the leader until a pre-vote is won. The rules for votes are unchanged.
+or apply takes a second, and a quorum is responsive, not stalled and [not full](bug-transfers-2-election-with-a-full-voter.md). It follows the leader until a pre-vote is won. The rules for votes are unchanged.
 
 The leader could instead step down for any healthy follower. That was not built: if the other follower is dead, no successor can be elected, and reads would stop too.
 

@@ -60,7 +60,12 @@ func (r *Raft) hasUsableLeader() bool {
 // quorum works without that disk. The leader cannot tell that voter from a dead one, so it would not hand over.
 func (r *Raft) canReplaceStalledLeader() bool {
 	return r.role != RoleLeader && r.now < r.following.preVoteExpiry && r.host.IsStalled(r.following.leader.Node()) &&
-		r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.isResponsive(id) && !r.host.IsStalled(id.Node()) })
+		r.configuration().HasQuorum(r.canWriteEntries)
+}
+
+// canWriteEntries reports whether id can acknowledge the entries that a new leader must commit before it serves reads.
+func (r *Raft) canWriteEntries(id ids.ReplicaID) bool {
+	return r.isResponsive(id) && !r.host.IsStalled(id.Node()) && !r.host.IsDiskFull(id.Node())
 }
 
 // canCampaign includes a voter whose removal is not committed: it may hold the only log that can win.

@@ -23,6 +23,8 @@ type testCluster struct {
 	queueDelay time.Duration
 	// fsyncDelays has the results of Host.FsyncDelay.
 	fsyncDelays map[ids.NodeID]time.Duration
+	// fullDiskNode is the node for which Host.IsDiskFull holds, or 0.
+	fullDiskNode ids.NodeID
 	// filter drops the messages for which it returns false.
 	filter func(*Message) bool
 }
@@ -259,3 +261,5 @@ func (r *testReplica) QueueDelay(ids.NodeID) time.Duration { return r.cluster.qu
 func (r *testReplica) FsyncDelay(node ids.NodeID) time.Duration { return r.cluster.fsyncDelays[node] }
 
 func (r *testReplica) IsStalled(node ids.NodeID) bool { return r.FsyncDelay(node) >= time.Second }
+
+func (r *testReplica) IsDiskFull(node ids.NodeID) bool { return node == r.cluster.fullDiskNode }

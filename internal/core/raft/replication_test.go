@@ -143,7 +143,8 @@ func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
 func (h *loopbackHost) FsyncDelay(ids.NodeID) time.Duration { return 0 }
 
-func (h *loopbackHost) IsStalled(ids.NodeID) bool { return false }
+func (h *loopbackHost) IsStalled(ids.NodeID) bool  { return false }
+func (h *loopbackHost) IsDiskFull(ids.NodeID) bool { return false }
 
 func (h *loopbackHost) QueueDelay(ids.NodeID) time.Duration { return 0 }
 func (h *loopbackHost) HasFailed(ids.NodeID) bool           { return false }

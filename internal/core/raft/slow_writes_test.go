@@ -87,12 +87,16 @@ func TestLeaderWithoutOneFollowerIsReplacedOnlyIfThatHelps(t *testing.T) {
 	for name, test := range map[string]struct {
 		fsyncDelays    map[ids.NodeID]time.Duration
 		isFollowerDead bool
+		fullDiskNode   ids.NodeID
 		expectedLeader int
 	}{
-		"stalled leader":   {map[ids.NodeID]time.Duration{1: time.Minute}, false, 2},
-		"working leader":   {nil, false, 1},
-		"dead follower":    {map[ids.NodeID]time.Duration{1: time.Minute}, true, 1},
-		"stalled majority": {map[ids.NodeID]time.Duration{1: time.Minute, 3: time.Minute}, false, 1},
+		"stalled leader":   {map[ids.NodeID]time.Duration{1: time.Minute}, false, 0, 2},
+		"working leader":   {nil, false, 0, 1},
+		"dead follower":    {map[ids.NodeID]time.Duration{1: time.Minute}, true, 0, 1},
+		"stalled majority": {map[ids.NodeID]time.Duration{1: time.Minute, 3: time.Minute}, false, 0, 1},
+		"full leader":      {map[ids.NodeID]time.Duration{1: time.Minute}, false, 1, 2},
+		"full candidate":   {map[ids.NodeID]time.Duration{1: time.Minute}, false, 2, 1},
+		"full voter":       {map[ids.NodeID]time.Duration{1: time.Minute}, false, 3, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 3, Options{})
@@ -104,7 +108,7 @@ func TestLeaderWithoutOneFollowerIsReplacedOnlyIfThatHelps(t *testing.T) {
 			}
 			c.replicas[1].propose(1)
 			c.advance(5 * time.Second)
-			c.fsyncDelays = test.fsyncDelays
+			c.fsyncDelays, c.fullDiskNode = test.fsyncDelays, test.fullDiskNode
 			for node := range test.fsyncDelays {
 				c.replicas[int(node)].isStalled = true
 			}

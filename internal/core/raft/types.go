@@ -162,6 +162,8 @@ type Host interface {
 	HasFailed(node ids.NodeID) bool
 	// IsStalled reports whether the disk of node is too slow to lead, and much slower than those of its peers.
 	IsStalled(node ids.NodeID) bool
+	// IsDiskFull reports whether node refuses entries for lack of disk space.
+	IsDiskFull(node ids.NodeID) bool
 	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
 	QueueDelay(node ids.NodeID) time.Duration
 	// FsyncDelay returns the recent duration of an fsync on node, or 0 if it is unknown.

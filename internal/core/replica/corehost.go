@@ -56,6 +56,8 @@ func (h *coreHost) IsStalled(node ids.NodeID) bool {
 	return report.State == health.Degraded && max(h.FsyncDelay(node), report.ApplyDelay) >= stepDownStallDuration
 }
 
+func (h *coreHost) IsDiskFull(node ids.NodeID) bool { return h.host.GetHealth(node).IsDiskFull }
+
 func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
 	return h.host.GetHealth(node).QueueDelay
 }
