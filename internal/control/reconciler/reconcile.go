@@ -268,7 +268,9 @@ func (r *reconciler) startReplicas(
 		return fmt.Errorf("start %d replicas: %w", len(specs), err)
 	}
 	for _, spec := range specs {
-		r.started[spec.Log] = startedReplica{log: r.saved.Log(spec.Log), settings: spec.Settings}
+		log := r.saved.Log(spec.Log)
+		r.started[spec.Log] = startedReplica{log: log, settings: spec.Settings}
+		r.Node.RecordListedGeneration(spec.Log, spec.Replica, log.ComputeRecoveryGeneration())
 	}
 	return nil
 }

@@ -43,9 +43,7 @@ func (r *reconciler) hasUndoneRecovery(state *catalog.State, log *catalog.Log, r
 		}
 	}
 	generation := r.Node.FindRecoveryMark(log.ID, replica).Generation
-	return generation != 0 && !slices.ContainsFunc(log.ListRecoveryPoints(), func(point ids.RecoveryPoint) bool {
-		return point.Generation == generation
-	})
+	return generation != 0 && findRecoveryIndex(log, generation) < 0
 }
 
 // checkRecoveries returns the origin for all records of the hosted replica of log id, if a recovery separates it from
@@ -107,7 +105,7 @@ func (r *reconciler) findMoveBeforeRecovery(state *catalog.State, id ids.LogID, 
 		return nil
 	}
 	log := state.Log(id)
-	missed, _ := log.SplitRecoveries(r.findLastListing(id, replica))
+	missed, _ := log.SplitRecoveries(r.findLastListing(log, replica))
 	if len(missed) == 0 {
 		return nil
 	}
@@ -117,14 +115,21 @@ func (r *reconciler) findMoveBeforeRecovery(state *catalog.State, id ids.LogID, 
 	}
 }
 
-// findLastListing returns the last known entry of log id that lists replica, or else an entry without recoveries.
-func (r *reconciler) findLastListing(id ids.LogID, replica ids.ReplicaID) *catalog.Log {
-	log := r.started[id].log
+// findLastListing returns an entry with the recoveries that current had when it was last known to list replica.
+func (r *reconciler) findLastListing(current *catalog.Log, replica ids.ReplicaID) *catalog.Log {
+	log := r.started[current.ID].log
 	if log == nil && r.initial != nil {
-		log = r.initial.Log(id)
+		log = r.initial.Log(current.ID)
 	}
-	if log == nil || log.ReplicaOn(replica.Node()) != replica {
-		return &catalog.Log{}
+	if log != nil && log.ReplicaOn(replica.Node()) == replica {
+		return log
 	}
-	return log
+	// A durable copy without replica may have recoveries from before and after the move. Only the WAL tells them apart.
+	generation := r.Node.FindRecoveryMark(current.ID, replica).ListedGeneration
+	return &catalog.Log{Recoveries: current.Recoveries[:findRecoveryIndex(current, generation)+1]}
+}
+
+// findRecoveryIndex returns the index in log.Recoveries of the recovery that began generation, or -1.
+func findRecoveryIndex(log *catalog.Log, generation uint32) int {
+	return slices.IndexFunc(log.ListRecoveryPoints(), func(point ids.RecoveryPoint) bool { return point.Generation == generation })
 }

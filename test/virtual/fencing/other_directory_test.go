@@ -5,6 +5,8 @@ package fencing
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -99,22 +102,74 @@ func TestMovesAfterARecoveryLeaveNoArchive(t *testing.T) {
 	})
 }
 
+// restartAfterCatalogSave starts node, and restarts it between its first save of the catalog and the resulting deletions.
+func (f fixture) restartAfterCatalogSave(node *virtual.Node) {
+	var isRenamed atomic.Bool
+	node.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OpRename && strings.Contains(path, "/catalog") {
+			isRenamed.Store(true)
+		}
+		if operation == vfs.OpSync && path == virtual.DataDirectory && isRenamed.Load() {
+			return vfs.ErrNoSpace
+		}
+		return nil
+	})
+	node.Start()
+	time.Sleep(healTime)
+	node.Kill()
+	require.True(f.t, isRenamed.Load())
+	node.Disk.Files().SetHook(nil)
+	restartWithDisk(node, node.Disk)
+}
+
+func TestRestartBeforeTheDeletionOfAMovedReplicaLeavesNoArchive(t *testing.T) {
+	t.Parallel()
+	for _, isSurvivor := range []bool{true, false} {
+		runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
+			moved, _ := f.recoverFromEarlierCopy()
+			if !isSurvivor {
+				moved = f.listOtherReplicas(moved)[0]
+			}
+			targets := append(f.listOtherReplicas(moved), f.ListOthers(f.FindReplicas(testLog)...)[0])
+			moved.Stop()
+			f.moveReplicas(targets)
+			f.restartAfterCatalogSave(moved)
+			require.Empty(t, f.listArchives(), "isSurvivor=%t", isSurvivor)
+		})
+	}
+}
+
+// moveAndRecover moves the replica of a stopped node, which it returns, and recovers the log without the value "former".
+func (f fixture) moveAndRecover() *virtual.Node {
+	replicas := f.FindReplicas(testLog)
+	moved := replicas[0]
+	targets := append(replicas[1:], f.ListOthers(replicas...)[0])
+	time.Sleep(checkpointTime)
+	backups := f.backUpNodes(backupSet{}, targets...)
+	f.appendValues(moved, testLog, "former")
+	f.VerifyReplicas()
+	moved.Stop()
+	f.moveReplicas(targets)
+	f.restoreNodes(backups, targets...)
+	f.recoverLogs(targets[0], testLog)
+	return moved
+}
+
 func TestReplicaThatMovedBeforeARecoveryArchivesTheLostRecords(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
-		replicas := f.FindReplicas(testLog)
-		moved := replicas[0]
-		targets := append(replicas[1:], f.ListOthers(replicas...)[0])
-		time.Sleep(checkpointTime)
-		backups := f.backUpNodes(backupSet{}, targets...)
-		f.appendValues(moved, testLog, "former")
-		f.VerifyReplicas()
-		moved.Stop()
-		f.moveReplicas(targets)
-		f.restoreNodes(backups, targets...)
-		f.recoverLogs(targets[0], testLog)
-
+		moved := f.moveAndRecover()
 		restartWithDisk(moved, moved.Disk)
+		require.Equal(t, [][]string{{"former"}}, f.exportArchives(testLog))
+	})
+}
+
+func TestReplicaThatMovedBetweenRecoveriesArchivesTheLostRecordsWithoutItsCatalog(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 11}, func(t *testing.T, f fixture) {
+		f.separateLogFromCatalog()
+		f.recoverFromEarlierCopy()
+		f.restartWithoutFiles(f.moveAndRecover(), "/catalog")
 		require.Equal(t, [][]string{{"former"}}, f.exportArchives(testLog))
 	})
 }
