@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -33,16 +34,21 @@ func copyToNewHost(t *testing.T, c *virtual.Cluster, original *virtual.Node) *vi
 	return copied
 }
 
+// copyAllNodes returns a stopped copy of each node, and leaves the originals running.
+func copyAllNodes(t *testing.T, c *virtual.Cluster) (copies []*virtual.Node) {
+	for _, original := range c.Nodes {
+		copies = append(copies, copyToNewHost(t, c, original))
+		original.Start()
+		c.WaitUntilHealthy()
+	}
+	return copies
+}
+
 func TestCopiesOfRunningNodesExit(t *testing.T) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, copiedLog)
-		var copies []*virtual.Node
-		for _, original := range c.Nodes {
-			copies = append(copies, copyToNewHost(t, c, original))
-			original.Start()
-			c.WaitUntilHealthy()
-		}
+		copies := copyAllNodes(t, c)
 		appendToCopiedLog(t, c)
 		for _, copied := range copies {
 			copied.Start()
@@ -52,6 +58,30 @@ func TestCopiesOfRunningNodesExit(t *testing.T) {
 			require.ErrorContains(t, copied.ExitError(), "a running node at "+copied.Settings.Name)
 		}
 		c.WaitUntilHealthy()
+	})
+}
+
+func TestCopiesOfPausedNodesLeaveTheLogsAvailable(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, copiedLog)
+		copies := copyAllNodes(t, c)
+		appendToCopiedLog(t, c)
+		for _, original := range c.Nodes[:2] {
+			original.SetFrozen(true)
+		}
+		for _, copied := range copies {
+			copied.Start()
+		}
+		time.Sleep(8 * time.Second)
+		for _, original := range c.Nodes[:2] {
+			original.SetFrozen(false)
+		}
+		time.Sleep(2 * healTime)
+		killNodes(copies...)
+		time.Sleep(2 * healTime)
+		_, err := c.Client.Append(t.Context(), copiedLog, client.Record{Value: []byte("record")})
+		knownbug.ExpectFailure(t, "copies-3", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
