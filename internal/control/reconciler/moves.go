@@ -136,9 +136,9 @@ func (r *reconciler) computeInitialGeneration(id ids.LogID) uint32 {
 }
 
 // isRecoveredAfterStore reports whether log has had a recovery since the start of Run, or since the last record of the
-// local store.
+// local store. It is false if a replica has used that store after the recovery.
 func (r *reconciler) isRecoveredAfterStore(log *catalog.Log) bool {
-	if len(log.Recoveries) == 0 {
+	if len(log.Recoveries) == 0 || r.wasListedAfterRecoveries(log) {
 		return false
 	}
 	if log.ComputeRecoveryGeneration() != r.computeInitialGeneration(log.ID) {
@@ -146,6 +146,19 @@ func (r *reconciler) isRecoveredAfterStore(log *catalog.Log) bool {
 	}
 	offsets, err := r.Node.FindStoredOffsets(log.ID)
 	return err != nil || log.Recoveries[len(log.Recoveries)-1].Time().UnixNano() > offsets.Extent.End.Timestamp
+}
+
+// wasListedAfterRecoveries reports whether this WAL has had a replica of log since the last of its recoveries. A replica's
+// mark outlasts its files, so it also covers a deletion that a crash interrupted.
+func (r *reconciler) wasListedAfterRecoveries(log *catalog.Log) bool {
+	recoveryGeneration := log.ComputeRecoveryGeneration()
+	for replicaGeneration := range log.NextGeneration {
+		replica := ids.NewReplicaID(r.Identity.NodeID, replicaGeneration)
+		if r.Node.FindRecoveryMark(log.ID, replica).ListedGeneration == recoveryGeneration {
+			return true
+		}
+	}
+	return false
 }
 
 // checkMovedOrphans fails while an inherited store belongs to a log that moved away before the start of Run and is not

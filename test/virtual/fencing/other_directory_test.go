@@ -139,6 +139,36 @@ func TestRestartBeforeTheDeletionOfAMovedReplicaLeavesNoArchive(t *testing.T) {
 	}
 }
 
+func TestCrashDuringTheDeletionOfAMovedReplicaLeavesNoArchive(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
+		survivor := f.FindReplicas(testLog)[0]
+		lost := f.listOtherReplicas(survivor)
+		killNodes(lost...)
+		time.Sleep(healTime)
+		f.recoverLogs(survivor, testLog)
+		for _, node := range lost {
+			restartWithDisk(node, disk.New())
+		}
+		f.WaitUntilHealthy()
+		time.Sleep(checkpointTime)
+		moved := f.listOtherReplicas(survivor)[0]
+		targets := append(f.listOtherReplicas(moved), f.ListOthers(f.FindReplicas(testLog)...)[0])
+		moved.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+			if (operation == vfs.OpRemove || operation == vfs.OpRename) && strings.Contains(path, "/store") {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		})
+		f.moveReplicas(targets)
+		time.Sleep(time.Second)
+		moved.Kill()
+		moved.Disk.Files().SetHook(nil)
+		restartWithDisk(moved, moved.Disk)
+		require.Empty(t, f.listArchives())
+	})
+}
+
 // moveAndRecover moves the replica of a stopped node, which it returns, and recovers the log without the value "former".
 func (f fixture) moveAndRecover() *virtual.Node {
 	replicas := f.FindReplicas(testLog)
