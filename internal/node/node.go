@@ -194,6 +194,8 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		OnFailure:    n.reportFailure,
 		OnDamage:     n.reportDamage,
 		Logger:       n.config.Logger,
+
+		GetClusterVersion: n.config.GetClusterVersion,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())

@@ -220,7 +220,7 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 		}
 		if !job.captureState() {
 			c.finishCheckpoint(job)
-		} else if err := job.addStores(batch); isOutOfResources(err) {
+		} else if err := c.addStores(job, batch); isOutOfResources(err) {
 			c.retryCheckpoint(job, err)
 		} else if err != nil {
 			return err
@@ -271,9 +271,9 @@ func (j *checkpointJob) captureState() bool {
 	return true
 }
 
-func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
+func (c *checkpointer) addStores(j *checkpointJob, batch *store.SyncBatch) error {
 	if j.checkpoint != nil {
-		if err := attachLastBlock(j.checkpoint, j.primary, j.end); err != nil {
+		if err := c.attachLocalState(j.checkpoint, j.primary, store.Extent{Start: j.start, End: j.end}); err != nil {
 			return err
 		}
 	}
@@ -347,8 +347,7 @@ func (c *checkpointer) commitCheckpoints(jobs []*checkpointJob) error {
 // rewriteCheckpoint durably replaces the checkpoint from which state was decoded, and returns the new one.
 func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, state *appliedState) (checkpoint.Checkpoint, error) {
 	saved := state.createCheckpoint()
-	saved.Store = append(saved.Store, state.lastBlock...)
-	saved.Store[0] = storeStateVersion
+	saved.Store = appendLocalState(saved.Store, state.firstFrameHash, state.lastBlock)
 	batch := wal.NewBatch()
 	batch.AddCheckpoint(id, replicaID, saved.Index, checkpoint.Append(nil, &saved))
 	return saved, t.options.WAL.Write(batch)

@@ -51,7 +51,7 @@ func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.generation}, state.extent)
+	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.generation}, state.extent, state.firstFrameHash)
 	if err != nil {
 		return 0, err
 	}

@@ -35,7 +35,11 @@ func (e *Engine) inspectStores(id ids.LogID, visit func(*appliedState, *view) er
 		if err != nil {
 			return err
 		}
-		inspected, err := e.directory.Inspect(name, extent)
+		var firstFrameHash uint64
+		if state.coversStore(name) {
+			firstFrameHash = state.firstFrameHash
+		}
+		inspected, err := e.directory.Inspect(name, extent, firstFrameHash)
 		if err != nil {
 			return err
 		}

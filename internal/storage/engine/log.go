@@ -179,7 +179,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		state.generation = chooseFirstGeneration(starts)
 	}
 	name := store.Name{Log: log.id, Generation: state.generation}
-	log.primary, err = e.directory.OpenCheckpoint(name, state.extent, state.lastBlock)
+	log.primary, err = e.directory.OpenCheckpoint(name, state.extent, state.lastBlock, state.firstFrameHash)
 	state.lastBlock = nil
 	if err != nil {
 		return nil, err

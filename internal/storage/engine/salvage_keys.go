@@ -52,7 +52,7 @@ func (e *Engine) DropUnreadableKeys(
 	e.orphanMutex.Lock()
 	defer e.orphanMutex.Unlock()
 	name := store.Name{Log: id, Generation: state.generation}
-	primary, err := e.directory.OpenCheckpoint(name, state.extent, state.lastBlock)
+	primary, err := e.directory.OpenCheckpoint(name, state.extent, state.lastBlock, state.firstFrameHash)
 	if err != nil {
 		return saved, err
 	}

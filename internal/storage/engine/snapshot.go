@@ -299,7 +299,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		return err
 	}
 	checkpoint := state.createCheckpoint()
-	if err := attachLastBlock(&checkpoint, target, state.extent.End); err != nil {
+	if err := im.attachLocalState(&checkpoint, target, state.extent); err != nil {
 		return err
 	}
 

@@ -8,12 +8,14 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 const (
-	// Version 2 is version 1 followed by lastBlock. A snapshot has no lastBlock, so peers only ever get version 1.
-	storeStateVersion = 2
+	// Version 2 is version 1 followed by lastBlock, and version 3 has firstFrameHash between them. A snapshot has
+	// neither, so peers only ever get version 1.
+	storeStateVersion = 3
 	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
 )
 
@@ -26,8 +28,9 @@ type storeState struct {
 	// they bound the index that Open reads, whatever the length of the log.
 	firstKeyOffset uint64
 	lastKey        sequencer.Key
-	// lastBlock is the result of store.Store.ReadLastBlock. Only decoding sets it; see attachLastBlock.
-	lastBlock []byte
+	// lastBlock and firstFrameHash are for store.Directory.OpenCheckpoint. Only decoding sets them; see attachLocalState.
+	lastBlock      []byte
+	firstFrameHash uint64
 }
 
 func (s *storeState) encode() []byte {
@@ -36,12 +39,26 @@ func (s *storeState) encode() []byte {
 	return sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.firstKeyOffset), &s.lastKey)
 }
 
-// attachLastBlock completes a checkpoint of source, which ends at end, for the local WAL.
-func attachLastBlock(checkpoint *checkpoint.Checkpoint, source *store.Store, end store.Position) error {
-	lastBlock, err := source.ReadLastBlock(end)
-	checkpoint.Store[0] = storeStateVersion
-	checkpoint.Store = append(checkpoint.Store, lastBlock...)
+// attachLocalState completes a checkpoint of extent of source for the local WAL.
+func (t *logTable) attachLocalState(checkpoint *checkpoint.Checkpoint, source *store.Store, extent store.Extent) error {
+	var firstFrameHash uint64
+	// Below that cluster version, the node may return to a program that cannot decode the hash.
+	if extent.Contains(store.Position{}) && t.options.GetClusterVersion() >= ids.ClusterVersion3 {
+		firstFrameHash = source.FirstFrameHash()
+	}
+	lastBlock, err := source.ReadLastBlock(extent.End)
+	checkpoint.Store = appendLocalState(checkpoint.Store, firstFrameHash, lastBlock)
 	return err
+}
+
+// appendLocalState extends a result of storeState.encode, and sets the lowest version that holds the arguments.
+func appendLocalState(data []byte, firstFrameHash uint64, lastBlock []byte) []byte {
+	data[0] = 2
+	if firstFrameHash != 0 {
+		data[0] = 3
+		data = binary.LittleEndian.AppendUint64(data, firstFrameHash)
+	}
+	return append(data, lastBlock...)
 }
 
 func decodeStoreState(data []byte) (state storeState, err error) {
@@ -54,8 +71,15 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 	case len(data) < storeStateSize || (data[0] == 1 && len(data) > storeStateSize):
 		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d",
 			store.ErrCorrupt, len(data), storeStateSize)
+	case data[0] == 3 && len(data) < storeStateSize+8:
+		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected at least %d",
+			store.ErrCorrupt, len(data), storeStateSize+8)
 	}
 	state.lastBlock = data[storeStateSize:]
+	if data[0] == 3 {
+		state.firstFrameHash = binary.LittleEndian.Uint64(state.lastBlock)
+		state.lastBlock = state.lastBlock[8:]
+	}
 	// The length check above makes the decoders infallible.
 	state.generation = binary.LittleEndian.Uint64(data[1:])
 	data = data[9:]

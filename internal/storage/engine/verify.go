@@ -89,7 +89,12 @@ func (e *Engine) Scrub(
 		return 0, err
 	}
 	run := scrubRun{engine: e, class: class, sources: sources}
-	return run.finish(run.scrubView(ctx, log.view.Load()))
+	v := log.view.Load()
+	err = run.scrubView(ctx, v)
+	if err == nil {
+		v.store.RecoverFirstFrameHash(class)
+	}
+	return run.finish(err)
 }
 
 // ScrubStores is Scrub for all frames that the node has of log id, applied or not. The log need not be open.
@@ -136,10 +141,11 @@ func (v *view) listDamage() []store.Extent { return v.store.ListDamage(v.extent,
 func (e *Engine) RetryRepair(id ids.LogID, start store.Position, sources ...ChunkSource) (repairedBytes uint64, err error) {
 	run := scrubRun{engine: e, sources: sources}
 	return run.finish(e.readView(id, func(v *view) error {
-		if err := run.repairFromSources(v, start); err != nil {
+		repairStart, err := run.repairDamage(v, start)
+		if err != nil {
 			return err
 		}
-		if end, err := v.store.Verify(start, v.extent.End, make([]byte, verifyBufferBytes)); end == start {
+		if end, err := v.store.Verify(repairStart, v.extent.End, make([]byte, verifyBufferBytes)); end == repairStart {
 			return err
 		}
 		return nil
@@ -176,9 +182,9 @@ func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 			r.engine.options.Logger.Warn("repairing damaged frames from another replica",
 				"log", v.store.Name().Log, "error", cause)
 			lastRepair = &start
-			err := r.repairFromSources(v, start)
+			repairStart, err := r.repairDamage(v, start)
 			if err == nil {
-				return start, nil
+				return repairStart, nil
 			}
 			cause = errors.Join(cause, err)
 			if next, isSkipped := r.skipExpiredDamage(v, err); isSkipped {
@@ -212,6 +218,23 @@ func (r *scrubRun) recordDamage(damage *DamageError) {
 	if r.damage == nil || damage.Offset < r.damage.Offset {
 		r.damage = damage
 	}
+}
+
+// repairDamage repairs the invalid frame at start, and returns the position from which it rewrote the stream. If start
+// is not on a source's stream, the valid frames that lead to it from the zero position may be those of another log.
+func (r *scrubRun) repairDamage(v *view, start store.Position) (repairStart store.Position, err error) {
+	err = r.repairFromSources(v, start)
+	if !errors.Is(err, store.ErrDiverged) || !v.store.MayFollowForeignFrames(start) {
+		return start, err
+	}
+	if r.repairFromSources(v, store.Position{}) != nil {
+		return start, err
+	}
+	// A source that has diverged after a common beginning rewrites only the first frame, so the seek still ends at start.
+	if reached, _ := v.store.SeekOffset(start.Offset, v.extent.End); reached == start {
+		return start, err
+	}
+	return store.Position{}, nil
 }
 
 func (r *scrubRun) repairFromSources(v *view, start store.Position) (err error) {

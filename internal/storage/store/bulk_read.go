@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
@@ -69,10 +68,7 @@ func (s *segment) readFramesDirectly(
 		// The first frame is large, partly buffered or damaged.
 		return s.readFrames(from, limit, buffer, visit)
 	}
-	end, stopped, err = visitFrames(data, from, visit)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", s.data.path, err)
-	}
+	end, stopped, err = s.visitStoredFrames(data, from, visit)
 	return data[:end.Byte-from.Byte], end, stopped, err
 }
 

@@ -5,6 +5,7 @@
 //
 // A frame holds one append and the hash of the previous frame, so its checksum is also the running hash
 // of the stream. Every frame is verified whenever it is read: damage gives ErrCorrupt, never wrong bytes.
+// The first frame has no predecessor, so it is compared with FirstFrameHash.
 //
 // The stream holds only committed data, so every frame that verifies is valid, whoever wrote it. A store
 // may therefore extend beyond what its replica has applied, after a crash or during a snapshot transfer,

@@ -37,6 +37,8 @@ type indexTail struct {
 	recent        index
 	marks         []Position
 	fineMarkCount int
+	// firstFrameHash is 0 unless the new frames begin the stream.
+	firstFrameHash uint64
 }
 
 // extendIndex returns the active segment's index with frames at its end, and leaves the store unchanged. It requires
@@ -44,9 +46,12 @@ type indexTail struct {
 func (s *Store) extendIndex(frames []byte) indexTail {
 	active := s.getActive()
 	blockBytes := s.directory.options.BlockBytes
-	t := indexTail{active.recent, s.marks, s.indexer.fineMarkCount}
+	t := indexTail{recent: active.recent, marks: s.marks, fineMarkCount: s.indexer.fineMarkCount}
 	for start := active.end; len(frames) > 0; start = t.recent.end {
 		f := frame(frames[:getFrameSize(frames)])
+		if start.Byte == 0 {
+			t.firstFrameHash = f.hash()
+		}
 		if t.recent.addFrame(active.start.Byte, blockBytes, start, f) {
 			// Clip makes append copy, so that the marks which readers hold are never overwritten.
 			t.marks = append(slices.Clip(t.marks[:len(t.marks)-t.fineMarkCount]), start)
@@ -64,6 +69,9 @@ func (s *Store) extendIndex(frames []byte) indexTail {
 func (s *Store) publishIndex(tail *indexTail) {
 	active := s.getActive()
 	active.recent, active.end, s.marks, s.indexer.fineMarkCount = tail.recent, tail.recent.end, tail.marks, tail.fineMarkCount
+	if tail.firstFrameHash != 0 {
+		s.firstFrameHash.Store(tail.firstFrameHash)
+	}
 }
 
 // maybeWriteBlock moves the recent index to the block file once it is large. A failure only costs time, because

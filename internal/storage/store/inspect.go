@@ -64,7 +64,9 @@ func (s *Store) findFirstFrameEnd(run Run) (Position, error) {
 
 // Inspect is Open without any change to the files. The directory still lists the store as not open, and may open or
 // remove it meanwhile. The result must not be written to, except by Repair while the caller prevents both.
-func (d *Directory) Inspect(name Name, extent Extent) (*Store, error) {
+// See OpenCheckpoint for firstFrameHash.
+func (d *Directory) Inspect(name Name, extent Extent, firstFrameHash uint64) (*Store, error) {
 	s := &Store{directory: d, name: name, isInspection: true}
+	s.firstFrameHash.Store(firstFrameHash)
 	return s.loadSegments(d.listUnopened(name), extent, nil)
 }

@@ -30,9 +30,10 @@ func (s *Store) ReadLastBlock(end Position) ([]byte, error) {
 	return block, err
 }
 
-// OpenCheckpoint is Open for a checkpoint that has the result of ReadLastBlock(extent.End), or nil in its place.
-func (d *Directory) OpenCheckpoint(name Name, extent Extent, lastBlock []byte) (*Store, error) {
-	s, err := d.openStore(name, extent, lastBlock)
+// OpenCheckpoint is Open for a checkpoint that has the result of ReadLastBlock(extent.End), or nil in its place,
+// and that of FirstFrameHash.
+func (d *Directory) OpenCheckpoint(name Name, extent Extent, lastBlock []byte, firstFrameHash uint64) (*Store, error) {
+	s, err := d.openStore(name, extent, lastBlock, firstFrameHash)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 			FS: fs, Path: testPath, SegmentBytes: 10_000, BlockBytes: 100, BufferBytes: 1 << 20,
 		})
 		require.NoError(t, err)
-		s, err := directory.OpenCheckpoint(testName, c.extent, c.lastBlock)
+		s, err := directory.OpenCheckpoint(testName, c.extent, c.lastBlock, 0)
 		require.NoError(t, err)
 		return s
 	}

@@ -128,6 +128,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	current.writeCount++
 	current.isDamaged = false
 	current.rebuiltSuffix.Store(nil)
+	s.readHints = nil
 	return size, nil
 }
 

@@ -124,7 +124,8 @@ func (v view) followHeaders(invalid, known Position) (next Position, isLinked bo
 	for next = invalid; !isLinked && next.Byte < known.Byte; {
 		data, err := v.readAt(make([]byte, frameHeaderSize), next.Byte-v.start.Byte)
 		header := frame(data)
-		if err != nil || len(header) < frameHeaderSize || header.previousHash() != next.Hash || header.offset() != next.Offset {
+		if err != nil || len(header) < frameHeaderSize || header.previousHash() != next.Hash || header.offset() != next.Offset ||
+			v.store.isForeignFirstFrame(next, header) {
 			return invalid, false
 		}
 		next = header.computeUnverifiedEnd(next)

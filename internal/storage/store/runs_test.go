@@ -18,7 +18,7 @@ func openWithoutCheckpoint(t *testing.T, start Position, data []byte) (opened *S
 	directory, _ = openStores(t, Options{FS: fs}, 0)
 	extent, err := directory.FindExtent(name)
 	require.NoError(t, err)
-	inspected, err := directory.Inspect(name, extent)
+	inspected, err := directory.Inspect(name, extent, 0)
 	require.NoError(t, err)
 	defer inspected.Close()
 	opened, err = directory.Open(name, Extent{Start: start, End: start})
@@ -117,7 +117,7 @@ func TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream(t *testing.T) {
 		require.NoError(t, s.AttachUnconnected())
 		require.Zero(t, s.Extent().End)
 
-		inspected, err := s.directory.Inspect(s.name, Extent{End: inspectedEnd})
+		inspected, err := s.directory.Inspect(s.name, Extent{End: inspectedEnd}, 0)
 		require.NoError(t, err)
 		linkedEnd, err := inspected.FindLinkedEnd()
 		require.NoError(t, err)

@@ -138,10 +138,7 @@ func (s *segment) readFrames(
 		}
 		size := getFrameSize(data)
 		if size <= uint64(len(data)) {
-			end, stopped, err = visitFrames(data, from, visit)
-			if err != nil {
-				err = fmt.Errorf("%s: %w", s.data.path, err)
-			}
+			end, stopped, err = s.visitStoredFrames(data, from, visit)
 			return data[:end.Byte-from.Byte], end, stopped, err
 		}
 		// The last condition avoids a large read for the size field of garbage.

@@ -47,6 +47,8 @@ type Store struct {
 
 	// unmarkedImportBytes counts the bytes imported since the last planImportMark that found enough.
 	unmarkedImportBytes atomic.Uint64
+	// firstFrameHash comes from a checkpoint, or from the frame when it joins the stream. See first_frame.go.
+	firstFrameHash atomic.Uint64
 
 	// mutex is never held across I/O.
 	mutex sync.RWMutex
@@ -71,11 +73,12 @@ type Store struct {
 // Open keeps every frame beyond extent.End that verifies, and removes no segment beyond extent.Start. Damage within
 // the extent does not fail Open: reads of that range return ErrCorrupt until Repair.
 func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
-	return d.openStore(name, extent, nil)
+	return d.openStore(name, extent, nil, 0)
 }
 
-func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte) (*Store, error) {
+func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte, firstFrameHash uint64) (*Store, error) {
 	s := &Store{directory: d, name: name}
+	s.firstFrameHash.Store(firstFrameHash)
 	if _, err := s.loadSegments(d.takeUnopened(name), extent, lastBlock); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
+)
+
+// singleSegmentReplica has a checkpoint of all of its history, which fits one segment.
+type singleSegmentReplica struct {
+	*testNode
+	fs      *vfs.MemFS
+	history *history
+}
+
+func startSingleSegmentReplica(t *testing.T, h *history, version ids.ClusterVersion) *singleSegmentReplica {
+	r := &singleSegmentReplica{fs: vfs.NewMemFS(), history: h}
+	r.startEngine(t, version)
+	r.applyUpTo(testLog, h, h.getLastIndex())
+	r.checkpoint(testLog)
+	return r
+}
+
+// startEngine also restarts a running engine. It returns the encoded store state of the checkpoint.
+func (r *singleSegmentReplica) startEngine(t *testing.T, version ids.ClusterVersion) []byte {
+	if r.testNode != nil {
+		r.close()
+	}
+	r.testNode = startNodeWithOptions(t, "/wal", Options{
+		FS: r.fs, Directory: storePath, GetClusterVersion: func() ids.ClusterVersion { return version },
+	})
+	saved, _ := r.open(testLog)
+	return saved.Store
+}
+
+func (r *singleSegmentReplica) openSegment(t *testing.T) vfs.File {
+	names := listFiles(t, r.fs)
+	index := slices.IndexFunc(names, func(name string) bool { return filepath.Ext(name) == ".seg" })
+	file, err := r.fs.Open(filepath.Join(storePath, names[index]), vfs.ReadWrite)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return file
+}
+
+// writeForeignBlock overwrites the first block of the segment with that of another log.
+func (r *singleSegmentReplica) writeForeignBlock(t *testing.T) {
+	other := startSingleSegmentReplica(t, newHistory(t, 2, 100), ids.MaxClusterVersion)
+	block := make([]byte, vfs.BlockBytes)
+	_, err := other.openSegment(t).ReadAt(block, 0)
+	require.NoError(t, err)
+	_, err = r.openSegment(t).WriteAt(block, 0)
+	require.NoError(t, err)
+}
+
+// requireNoForeignRecord reads each offset. The first record must be refused, and the last one served.
+func (r *singleSegmentReplica) requireNoForeignRecord(t require.TestingT) {
+	for offset, expected := range r.history.records {
+		records, err := r.Read(testLog, uint64(offset), math.MaxUint64, 1, math.MaxInt)
+		if offset == 0 || (err != nil && offset < len(r.history.records)-1) {
+			require.ErrorIs(t, err, store.ErrCorrupt, "read of offset=%d", offset)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected, records[0])
+	}
+	_, err := r.Export(testLog, store.Position{}, make([]byte, verifyBufferBytes))
+	require.ErrorIs(t, err, store.ErrCorrupt)
+}
+
+func (r *singleSegmentReplica) requireRepair(t *testing.T) {
+	peer := startSingleSegmentReplica(t, r.history, ids.MaxClusterVersion)
+	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance, peer.exportChunk)
+	require.NoError(t, err)
+	r.requireHistory(testLog, r.history)
+}
+
+func (r *singleSegmentReplica) exportChunk(from store.Position) (store.Chunk, error) {
+	return r.Export(testLog, from, make([]byte, 1500))
+}
+
+// newHistoryWithExpiredKeys returns a history whose replica opens without a read of its frames.
+func newHistoryWithExpiredKeys(t *testing.T, appendCount int) *history {
+	h := newHistory(t, 1, appendCount)
+	for h.sequencer.KeyCount() > 0 {
+		h.addEntry(t, raft.EntryControl, sequencer.EncodeTrim(0))
+	}
+	return h
+}
+
+func TestForeignFirstBlockIsRefusedAndRepaired(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRestarted=%t", isRestarted), func(t *testing.T) {
+			r := startSingleSegmentReplica(t, newHistoryWithExpiredKeys(t, 200), ids.ClusterVersion3)
+			r.writeForeignBlock(t)
+			if isRestarted {
+				r.startEngine(t, ids.ClusterVersion3)
+			}
+			r.requireNoForeignRecord(t)
+			r.requireRepair(t)
+		})
+	}
+}
+
+func TestCheckpointRestoresAForeignOnlyBlock(t *testing.T) {
+	r := startSingleSegmentReplica(t, newHistory(t, 1, 10), ids.ClusterVersion3)
+	r.writeForeignBlock(t)
+	r.startEngine(t, ids.ClusterVersion3)
+	r.requireHistory(testLog, r.history)
+}
+
+// startUpgradedReplica returns a replica whose checkpoint has the format of v0.2.0.
+func startUpgradedReplica(t *testing.T) *singleSegmentReplica {
+	r := startSingleSegmentReplica(t, newHistoryWithExpiredKeys(t, 200), ids.ClusterVersion2)
+	require.EqualValues(t, 2, r.startEngine(t, ids.ClusterVersion3)[0], "store state version")
+	return r
+}
+
+func TestForeignFirstBlockIsRepairedWithoutAStoredHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	r.writeForeignBlock(t)
+	// This scrub must not adopt the hash of the foreign frame.
+	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	r.requireRepair(t)
+}
+
+func TestScrubRecoversTheFirstFrameHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance)
+	require.NoError(t, err)
+	r.writeForeignBlock(t)
+	r.requireNoForeignRecord(t)
+}
+
+func TestRepairFromTheZeroPositionTakesNoOtherHistory(t *testing.T) {
+	for _, sharedCount := range []int{0, 10} {
+		other := newHistory(t, 1, sharedCount)
+		other.random = rand.New(rand.NewPCG(3, 0))
+		other.addAppends(t, 300, 100)
+		r := startUpgradedReplica(t)
+		_, err := r.openSegment(t).WriteAt(make([]byte, vfs.BlockBytes), vfs.BlockBytes)
+		require.NoError(t, err)
+		source := startSingleSegmentReplica(t, other, ids.MaxClusterVersion)
+		_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance, source.exportChunk)
+		require.ErrorIs(t, err, store.ErrCorrupt)
+		_, err = r.RetryRepair(testLog, r.ListDamage(testLog)[0].Start, source.exportChunk)
+		require.Error(t, err)
+		r.requireRepair(t)
+	}
+}
+
+func TestForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	r.writeForeignBlock(t)
+	knownbug.ExpectFailure(t, "frames-1", r.requireNoForeignRecord)
+}
