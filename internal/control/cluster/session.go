@@ -123,7 +123,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp, s.saveDryRuns,
+		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp, s.saveDryRuns, s.checkOwnPort,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
