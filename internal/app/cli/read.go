@@ -14,9 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-const defaultKeyRecords = 100
+const (
+	defaultKeyRecords = 100
+	cursorRetryDelay  = 100 * time.Millisecond
+)
 
 // errInterrupted is the normal end of --follow.
 var errInterrupted = errors.New("interrupted")
@@ -105,7 +109,7 @@ func (p *recordPrinter) printKey(ctx context.Context, key []byte) error {
 	}
 	slices.Reverse(records)
 	p.limit = len(records)
-	return p.printRecords(ctx, records)
+	return p.printRecords(ctx, records, false)
 }
 
 func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
@@ -124,7 +128,7 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 	// could exceed its timeout on a slow link.
 	page, err := p.cluster.Read(ctx, p.log, p.start, 1)
 	if err == nil {
-		err = p.printRecords(ctx, page.Records)
+		err = p.printRecords(ctx, page.Records, follow)
 	}
 	if len(page.Records) > 0 || p.start == (client.Position{}) {
 		p.start = client.AtOffset(page.NextOffset)
@@ -164,7 +168,7 @@ func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, fo
 	switch {
 	case err == nil:
 		p.start = client.AtOffset(records[len(records)-1].Offset + 1)
-		return p.printRecords(ctx, records)
+		return p.printRecords(ctx, records, follow)
 	case follow && ctx.Err() != nil:
 		return errInterrupted
 	case ctx.Err() == nil && errors.Is(err, client.ErrTimeout):
@@ -175,7 +179,7 @@ func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, fo
 }
 
 // printRecords advances the cursor only after the records are written, so none is skipped after a crash.
-func (p *recordPrinter) printRecords(ctx context.Context, records []client.StoredRecord) error {
+func (p *recordPrinter) printRecords(ctx context.Context, records []client.StoredRecord, follow bool) error {
 	records = records[:min(len(records), p.limit)]
 	p.limit -= len(records)
 	encoder := json.NewEncoder(p.output)
@@ -191,8 +195,19 @@ func (p *recordPrinter) printRecords(ctx context.Context, records []client.Store
 	if err := p.output.Flush(); err != nil || p.cursor == "" || len(records) == 0 {
 		return err
 	}
-	// A signal must not keep the cursor behind the output. The client's request timeout bounds the call.
-	return p.cluster.SetCursor(context.WithoutCancel(ctx), p.log, p.cursor, records[len(records)-1].Offset+1)
+	return p.storeCursor(ctx, records[len(records)-1].Offset+1, follow)
+}
+
+// storeCursor retries temporary failures until ctx ends if follow is set, as the reader does.
+func (p *recordPrinter) storeCursor(ctx context.Context, offset uint64, follow bool) error {
+	for {
+		// A signal must not keep the cursor behind the output. The client's request timeout bounds the call.
+		err := p.cluster.SetCursor(context.WithoutCancel(ctx), p.log, p.cursor, offset)
+		isTemporary := errors.Is(err, client.ErrTimeout) || errors.Is(err, client.ErrBusy)
+		if !follow || !isTemporary || !timer.Wait(ctx, cursorRetryDelay) {
+			return err
+		}
+	}
 }
 
 type recordJSON struct {

@@ -5,10 +5,14 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/client/clienttest"
 )
@@ -70,6 +74,31 @@ func TestInterruptedReadCommandStoresItsCursor(t *testing.T) {
 			interrupt()
 		}
 	}, "--cursor", "c", "--follow")
+	require.NoError(t, err)
+	require.Equal(t, "first\nsecond\n", output)
+	offset, err := runAgainstCluster(t, cluster, "", "cursor", "get", "a", "c")
+	require.NoError(t, err)
+	require.Equal(t, "2\n", offset)
+}
+
+func TestFollowingReadCommandRetriesItsCursorAfterATimeout(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 11 * time.Second // The client's request timeout is 10 s.
+	var hasRecovered atomic.Bool
+	cluster := clienttest.Start(t, 1, grpc.ChainUnaryInterceptor(func(
+		ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+	) (any, error) {
+		if info.FullMethod == weirv1.LogService_SetCursor_FullMethodName && !hasRecovered.Load() {
+			return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the log has no majority")
+		}
+		return handler(ctx, request)
+	}))
+	createLogWithLines(t, cluster, "first\nsecond\n")
+	output, err := runReadCommand(t.Context(), cluster, func(writeCount int) {
+		if writeCount == 0 {
+			time.AfterFunc(outageDuration, func() { hasRecovered.Store(true) })
+		}
+	}, "--cursor", "c", "--follow", "--limit", "2")
 	require.NoError(t, err)
 	require.Equal(t, "first\nsecond\n", output)
 	offset, err := runAgainstCluster(t, cluster, "", "cursor", "get", "a", "c")
