@@ -66,7 +66,8 @@ type connection struct {
 	lengthBuffer   [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
-	// gaps, acknowledgements and catalogOutage belong to the writer.
+	// leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
+	leaderSearch     leaderSearch
 	catalogOutage    readGap
 	gaps             gapTracker
 	acknowledgements acknowledgementTracker
@@ -79,6 +80,7 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 	} else {
 		c.session = session{isAuthenticated: true, caller: s.config.Gateway.Guard.GetCaller(ctx)}
 	}
+	c.session.clientAddress = socket.RemoteAddr()
 	c.session.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -118,6 +120,9 @@ func (c *connection) readRequests(ctx context.Context) error {
 		pending, err := c.startExchange(ctx, *frame)
 		c.socket.ReleaseMessage(len(*frame))
 		weirv1.BufferPool.Put(frame)
+		if errors.Is(err, errNoBootstrap) {
+			c.resetOnClose()
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errProtocol, err)
 		}

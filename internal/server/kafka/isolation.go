@@ -2,27 +2,115 @@ package kafka
 
 import (
 	"errors"
+	"slices"
+	"syscall"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
 )
 
-// errIsolated closes a connection. Java and librdkafka ask a connected node for metadata for as long as it answers.
-var errIsolated = errors.New("the node reaches no majority, and knows no leader of the requested partitions")
+// kafkaJSAPIVersionsVersion is the version of ApiVersions that KafkaJS sends, and only to a bootstrap server.
+const kafkaJSAPIVersionsVersion = 2
 
-// checkIsolation fails if response is metadata without any leader, from a node that suspects half of the cluster.
-func (s *Server) checkIsolation(sender *call, response kmsg.Response) error {
-	metadata, isMetadata := response.(*kmsg.MetadataResponse)
-	if !isMetadata || 2*len(sender.node.Health().SuspectedNodes) < s.config.Cluster.Catalog().CountStayingNodes() {
+// errIsolated closes a connection. Java and librdkafka ask a connected node for metadata for as long as it answers.
+var errIsolated = errors.New("the node knows no leader of the requested partitions, and cannot reach the nodes that may")
+
+// errNoBootstrap resets a connection. KafkaJS keeps its bootstrap server after an orderly close.
+var errNoBootstrap = errors.New("the node reaches no majority and knows no leader: use another bootstrap server")
+
+// leaderSearch is the state of a connection whose client asks for leaders that the node cannot learn.
+type leaderSearch struct {
+	// hasFailed is true if the previous Metadata response had no leader, and a suspected node may know one.
+	hasFailed bool
+}
+
+// isIsolated reports whether localNode suspects half of the cluster.
+func (s *Server) isIsolated(localNode *node.Node) bool {
+	return 2*len(localNode.Health().SuspectedNodes) >= s.config.Cluster.Catalog().CountStayingNodes()
+}
+
+// checkBootstrap fails for KafkaJS's version of ApiVersions if the node is isolated and none of its replicas knows a
+// leader. KafkaJS tries its next bootstrap server only after a failure at this request. Other clients leave at
+// checkIsolation, and some would take a disconnection here for an old broker or for wrong TLS settings.
+func (s *Server) checkBootstrap(version int16) error {
+	localNode := s.config.Cluster.Node()
+	switch {
+	case version != kafkaJSAPIVersionsVersion:
+		return nil
+	case localNode == nil:
+		return errNoBootstrap
+	case !s.isIsolated(localNode):
 		return nil
 	}
-	var err error
-	for _, topic := range metadata.Topics {
-		for _, partition := range topic.Partitions {
-			if partition.ErrorCode == 0 {
-				return nil
-			}
-			err = errIsolated
+	for _, log := range s.config.Cluster.Catalog().LogsOn(s.config.Cluster.NodeID()) {
+		if localNode.FindLeadership(log.ID).Node != 0 {
+			return nil
 		}
 	}
-	return err
+	return errNoBootstrap
+}
+
+// resetOnClose makes the close of a TCP socket send RST instead of FIN.
+func (c *connection) resetOnClose() {
+	if rawSocket, _ := c.socket.SyscallConn(); rawSocket != nil {
+		// After a failure, the connection still closes.
+		_ = rawSocket.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+		})
+	}
+}
+
+// checkIsolation fails if response is metadata without any leader, and a suspected node may know one. A node that is not
+// isolated answers the first such request of a connection, so that the client learns of those nodes.
+func (s *Server) checkIsolation(sender *call, request kmsg.Request, response kmsg.Response) error {
+	metadata, isMetadata := response.(*kmsg.MetadataResponse)
+	if !isMetadata {
+		return nil
+	}
+	search := sender.leaderSearch
+	isRepeated := search.hasFailed
+	search.hasFailed = false
+	if slices.ContainsFunc(metadata.Topics, hasLeader) {
+		return nil
+	}
+	// The list of all topics omits those that an isolated node has not learned of.
+	needsLeader := listsAllTopics(request.(*kmsg.MetadataRequest)) || slices.ContainsFunc(metadata.Topics, mayExist)
+	if needsLeader && s.isIsolated(sender.node) {
+		return errIsolated
+	}
+	search.hasFailed = len(listPossibleLeaders(metadata)) > 0
+	if isRepeated && search.hasFailed {
+		return errIsolated
+	}
+	return nil
+}
+
+func hasLeader(topic kmsg.MetadataResponseTopic) bool {
+	return slices.ContainsFunc(topic.Partitions, func(partition kmsg.MetadataResponseTopicPartition) bool {
+		return partition.ErrorCode == 0
+	})
+}
+
+func mayExist(topic kmsg.MetadataResponseTopic) bool {
+	return topic.ErrorCode == 0 || topic.ErrorCode == kerr.LeaderNotAvailable.Code
+}
+
+// listPossibleLeaders returns the offline voters that are the majority of a partition without a known leader. They may have
+// elected one on the other side of a network partition.
+func listPossibleLeaders(metadata *kmsg.MetadataResponse) map[ids.NodeID]bool {
+	voters := map[ids.NodeID]bool{}
+	for _, topic := range metadata.Topics {
+		for _, partition := range topic.Partitions {
+			if partition.ErrorCode == 0 || 2*len(partition.OfflineReplicas) <= len(partition.Replicas) {
+				continue
+			}
+			for _, broker := range partition.OfflineReplicas {
+				voters[ids.NodeID(broker)] = true
+			}
+		}
+	}
+	return voters
 }

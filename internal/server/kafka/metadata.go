@@ -57,8 +57,9 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 			topic.Partitions[index].Partition = int32(index)
 		}
 	}
+	possibleLeaders := listPossibleLeaders(response)
 	for _, member := range state.Nodes() {
-		if isBroker(member) && !offline[member.ID] {
+		if isBroker(member) && (!offline[member.ID] || possibleLeaders[member.ID]) {
 			response.Brokers = append(response.Brokers, describeBroker(member))
 		}
 	}

@@ -33,6 +33,8 @@ type call struct {
 	queuedExchanges <-chan *exchange
 	// node is the local node, and not nil.
 	node *node.Node
+	// leaderSearch belongs to the connection's writer.
+	leaderSearch *leaderSearch
 }
 
 // getMaxProduceBytes returns how much of a Produce request the node keeps. See produceTrimmer.
@@ -70,15 +72,17 @@ func parseHeader(frame []byte) (header requestHeader, clientID []byte, request k
 func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange, error) {
 	header, clientID, request, body, err := parseHeader(frame)
 	switch {
+	case c.session.deferredError != nil:
+		return nil, c.session.deferredError
 	case header.key == kmsg.ApiVersions:
-		return answerAPIVersions(header, err), nil
+		return answerAPIVersions(header, err), c.server.checkBootstrap(header.version)
 	case err != nil:
 		return nil, err
 	case header.key == kmsg.SASLHandshake || header.key == kmsg.SASLAuthenticate:
 		response, err := c.authenticate(ctx, request, body)
 		return newAnsweredExchange(header, response), err
 	}
-	sender := call{session: c.session, node: c.server.config.Cluster.Node()}
+	sender := call{session: c.session, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
 	if err := c.admitCall(&sender); err != nil {
 		return nil, err
 	}
@@ -130,7 +134,7 @@ func (s *Server) prepareHandler(
 			return nil, err
 		}
 		response := apis[header.key].handle(s, ctx, &sender, request)
-		if err := s.checkIsolation(&sender, response); err != nil {
+		if err := s.checkIsolation(&sender, request, response); err != nil {
 			return nil, err
 		}
 		// A handler that has waited may hold records from after a revocation.

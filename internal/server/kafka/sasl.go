@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
@@ -17,7 +18,8 @@ const plainMechanism = "PLAIN"
 
 // session is the identity of a connection.
 type session struct {
-	clientHost string
+	clientAddress net.Addr
+	clientHost    string
 	// caller has no rights until isAuthenticated.
 	caller security.Caller
 	// token is empty in a cluster without authentication.
@@ -25,6 +27,9 @@ type session struct {
 	hasMechanism, isAuthenticated bool
 	// hasFailed means that the connection reads no further request, and ends after the pending responses.
 	hasFailed bool
+	// deferredError is why the token could not be checked or admitted. It closes the connection at the next request, and
+	// isAuthenticated stays false.
+	deferredError error
 }
 
 // addToken returns the context for a call of the gateway's services with the session's rights.
@@ -45,7 +50,9 @@ func (c *connection) authenticate(ctx context.Context, request kmsg.Request, bod
 	}
 	err := c.verifyCredentials(ctx, request.(*kmsg.SASLAuthenticateRequest).SASLAuthBytes)
 	if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE {
-		return nil, err // Clients retry after a disconnection, but not after a refusal.
+		// Clients do not retry after a refusal, and KafkaJS takes a disconnection during this request for one.
+		c.session.deferredError = err
+		return &kmsg.SASLAuthenticateResponse{}, nil
 	}
 	c.session.hasFailed = err != nil
 	return &kmsg.SASLAuthenticateResponse{ErrorCode: convertError(err), ErrorMessage: describeError(err)}, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"google.golang.org/grpc/peer"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -24,6 +25,7 @@ const (
 
 // beginChange returns the context for a request that changes topics.
 func (c *call) beginChange(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx = peer.NewContext(ctx, &peer.Peer{Addr: c.clientAddress}) // For the audit record.
 	return context.WithTimeout(c.addToken(ctx), adminTimeout)
 }
 

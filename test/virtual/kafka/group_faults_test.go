@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,10 +115,14 @@ func TestStaleNodeCallsNoTopicUnknown(t *testing.T) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		leader := c.FindLeader("_catalog")
 		stale := c.ListOthers(leader)[0]
+		// An isolated node answers only a request for which it knows a leader.
+		singles := []string{"x", "y", "z"}
+		c.CreateLogs(1, singles...)
+		localTopic := singles[slices.IndexFunc(singles, func(log string) bool { return c.FindLeader(log) == stale })]
 		c.Isolate(stale)
 		b := connectBroker(t, c, leader)
 		requireCode(t, nil, b.createTopic("a", 1, 3))
-		requireCode(t, kerr.LeaderNotAvailable, connectBroker(t, c, stale).getMetadata("a").Topics[0].ErrorCode)
+		requireCode(t, kerr.LeaderNotAvailable, connectBroker(t, c, stale).getMetadata("a", localTopic).Topics[0].ErrorCode)
 		requireCode(t, kerr.UnknownTopicOrPartition, b.getMetadata("b").Topics[0].ErrorCode)
 	})
 }

@@ -121,3 +121,25 @@ func TestRevocationEndsConnectionsAndWaitingFetches(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+// KafkaJS takes any failure of SaslAuthenticate, even a disconnection, as permanent.
+func TestUncheckedTokenIsAnsweredAndGainsNoRight(t *testing.T) {
+	runWithTopic(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		c.Isolate(leader)
+		time.Sleep(4 * time.Second)
+		for _, api := range connectBroker(t, c, leader).call(&kmsg.ApiVersionsRequest{}).(*kmsg.ApiVersionsResponse).ApiKeys {
+			b := connectBroker(t, c, leader)
+			requireCode(t, nil, b.authenticate("unchecked"))
+			request := kmsg.Key(api.ApiKey).Request()
+			request.SetVersion(api.MaxVersion)
+			b.requireClosure(request)
+		}
+
+		idle := connectBroker(t, c, leader)
+		startTime := time.Now()
+		requireCode(t, nil, idle.authenticate("unchecked"))
+		require.NoError(t, idle.SetDeadline(startTime.Add(time.Minute)))
+		_, _ = io.ReadAll(idle)
+		require.Less(t, time.Since(startTime), 11*time.Second)
+	})
+}
