@@ -36,7 +36,7 @@ func (n *Node) measureHealth() health.Report {
 		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
 		Rooms:             n.pool.ComputeRooms(),
 		IsStarved:         n.config.IsStarved != nil && n.config.IsStarved(),
-		SyncLatency:       n.disk.SyncLatency(),
+		SyncLatency:       n.health.Load().EstimateSyncLatency(n.disk.SyncLatency(), n.disk.RunningSyncLatency()),
 		IsRefusing:        n.admission.IsRefusing(n.now()),
 	}
 	report.BacklogBytes = max(n.pool.Backlog().Bytes, report.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))

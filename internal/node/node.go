@@ -235,6 +235,7 @@ func (n *Node) start() {
 	}
 	n.Reader = n.newReader()
 	n.measureDiskSpace()
+	n.health.Store(&health.Table{}) // measureHealth reads it.
 	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
 	n.monitor.Store(liveness.Start(liveness.Config{
 		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.takeHealthReport,

@@ -78,11 +78,9 @@ func TestAppendsAfterAHandoverToSlowFollowersDoNotMiss(t *testing.T) {
 	})
 }
 
-// Most runs miss nothing. The limit allows for what remains of journal-23: refusals before the verdict on the disks, and
-// a hand-over at the end of the catch-up.
-func TestSlowDiskDuringAnotherNodesCatchUpCausesNoLastingMisses(t *testing.T) {
+func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 	t.Parallel()
-	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+	expectMissedAppends(t, "journal-23", Options{}, func(t *testing.T, c *Cluster) *loadgen.Result {
 		restarted, slow := c.Nodes[0], c.Nodes[1]
 		waitForResult := c.StartLoad(loadgen.Config{
 			Logs: 12, Rate: 100, RecordBytes: 4096, Duration: 18 * time.Second, Verify: true,
@@ -94,7 +92,7 @@ func TestSlowDiskDuringAnotherNodesCatchUpCausesNoLastingMisses(t *testing.T) {
 		time.Sleep(60 * time.Millisecond) // The node opens its WAL at full speed.
 		restarted.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1e6})
 		slow.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
-		require.Less(t, waitForResult().CountMissed(), int64(100))
+		return waitForResult()
 	})
 }
 

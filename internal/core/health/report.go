@@ -75,7 +75,8 @@ type Report struct {
 	IsStarved bool
 	// ClientDelay is the mean time that recent appends took from their publishers to the node.
 	ClientDelay time.Duration
-	// SyncLatency is the part of the last group commit that a smaller one would have taken too.
+	// SyncLatency is the part of the last group commit that a smaller one would have taken too; see
+	// Table.EstimateSyncLatency.
 	SyncLatency time.Duration
 }
 
@@ -90,21 +91,22 @@ func (t Table) Find(node ids.NodeID) Report {
 	return Report{State: Failed, Cause: CauseNetwork}
 }
 
-// FindSyncLatency returns the SyncLatency of the median node, which is what a typical quorum waits for. A disk
-// that is degraded by a queue, such as that of a catch-up, spares a quorum the highest SyncLatency only if its whole
-// group commits are shorter.
-func (t Table) FindSyncLatency() time.Duration {
-	var maxLatency time.Duration
+// EstimateSyncLatency returns the SyncLatency that the local node reports, given those of its last and its running group
+// commit. A hung disk would otherwise count as fast, and hide the slow one that a quorum then needs. runningLatency
+// counts only up to the highest reported latency, so that a majority whose disks hang admits no more than before.
+func (t Table) EstimateSyncLatency(lastLatency, runningLatency time.Duration) time.Duration {
+	latency := lastLatency
 	for _, report := range t {
-		maxLatency = max(maxLatency, report.SyncLatency)
+		latency = max(latency, min(runningLatency, report.SyncLatency))
 	}
+	return latency
+}
+
+// FindSyncLatency returns the SyncLatency of the median node, which is what a typical quorum waits for.
+func (t Table) FindSyncLatency() time.Duration {
 	latencies := make([]time.Duration, 0, len(t))
 	for _, report := range t {
-		latency := report.SyncLatency
-		if report.Cause == CauseFsync {
-			latency = max(latency, min(report.FsyncDelay, maxLatency))
-		}
-		latencies = append(latencies, latency)
+		latencies = append(latencies, report.SyncLatency)
 	}
 	if len(latencies) == 0 {
 		return 0

@@ -5,21 +5,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
-func TestQueuedDiskDoesNotHideTheSyncLatencyOfAQuorum(t *testing.T) {
-	const latency = 400 * time.Millisecond
-	slow := Report{FsyncDelay: latency, SyncLatency: latency, State: Degraded, Cause: CauseFsync}
-	queued := Report{FsyncDelay: 2 * latency, State: Degraded, Cause: CauseFsync}
-	require.Equal(t, latency, Table{1: queued, 2: slow, 3: {}}.FindSyncLatency())
-	require.Zero(t, Table{1: queued, 2: queued, 3: {}}.FindSyncLatency(), "less load would shorten both queues")
-	require.Zero(t, Table{1: queued, 2: slow, 3: {}, 4: {}, 5: {}}.FindSyncLatency(), "a majority is fast")
+// Admission allows a queue on top of the sync latency, so a queue that counted as latency would raise its own limit.
+func TestDiskQueueDoesNotCountAsSyncLatency(t *testing.T) {
+	const latency = time.Millisecond
+	fast := Report{FsyncDelay: latency, SyncLatency: latency}
+	queued := Report{FsyncDelay: 800 * time.Millisecond, SyncLatency: latency, State: Degraded, Cause: CauseFsync}
+	slow := Report{FsyncDelay: time.Second, SyncLatency: time.Second, State: Degraded, Cause: CauseFsync}
+	require.Equal(t, latency, Table{1: fast, 2: queued, 3: slow}.FindSyncLatency())
+	require.Equal(t, slow.SyncLatency, Table{1: fast, 2: slow, 3: slow}.FindSyncLatency())
 }
 
-func TestQueuedDiskHidesNoSyncLatencyBeforeItsVerdict(t *testing.T) {
-	const latency = 400 * time.Millisecond
-	table := Table{1: {FsyncDelay: 700 * time.Millisecond}, 2: {FsyncDelay: latency, SyncLatency: latency}, 3: {}}
-	knownbug.ExpectFailure(t, "journal-23", func(t require.TestingT) { require.Equal(t, latency, table.FindSyncLatency()) })
+func TestRunningSyncCountsUpToTheHighestReportedLatency(t *testing.T) {
+	const fastLatency, slowLatency = time.Millisecond, 300 * time.Millisecond
+	table := Table{1: {SyncLatency: fastLatency}, 2: {SyncLatency: slowLatency}, 3: {SyncLatency: fastLatency}}
+	require.Equal(t, fastLatency, table.EstimateSyncLatency(fastLatency, 0))
+	require.Equal(t, slowLatency, table.EstimateSyncLatency(fastLatency, time.Minute))
+	table[2] = Report{SyncLatency: fastLatency, FsyncDelay: time.Minute}
+	require.Equal(t, fastLatency, table.EstimateSyncLatency(fastLatency, time.Minute))
 }

@@ -127,6 +127,21 @@ func (s *Scheduler) SyncLatency() time.Duration {
 	return s.syncLatency
 }
 
+// RunningSyncLatency returns what SyncLatency would become if the running sync ended now, or 0 if none is running.
+func (s *Scheduler) RunningSyncLatency() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.syncStartTime.IsZero() {
+		return 0
+	}
+	return s.computeSyncLatency(time.Now())
+}
+
+func (s *Scheduler) computeSyncLatency(endTime time.Time) time.Duration {
+	// On a disk that lacks bandwidth, the sync waits for the shares that the write has earned the other classes.
+	return max(endTime.Sub(s.syncStartTime)-fullBacklogFactor*s.syncStartTime.Sub(s.commitStartTime), 0)
+}
+
 func (s *Scheduler) beginCommit(sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -155,8 +170,7 @@ func (s *Scheduler) endCommit() {
 	defer s.mutex.Unlock()
 	s.commitEndTime = s.advanceClock()
 	seconds := s.commitEndTime.Sub(s.commitStartTime).Seconds()
-	// On a disk that lacks bandwidth, the sync waits for the shares that the write has earned the other classes.
-	s.syncLatency = max(s.commitEndTime.Sub(s.syncStartTime)-fullBacklogFactor*s.syncStartTime.Sub(s.commitStartTime), 0)
+	s.syncLatency = s.computeSyncLatency(s.commitEndTime)
 	s.commitStartTime, s.syncStartTime = time.Time{}, time.Time{}
 	s.interval.commitSeconds += seconds
 	s.interval.squaredCommitSeconds += seconds * seconds
