@@ -15,7 +15,7 @@ up to 704 timeouts with fsyncs of 400 ms, against none without the rule.
 
 ## Fix
 
-The rule is removed, and the result is the median node's sync latency again. The original script has 45, 402 and 1,357 timeouts, against 4,253 in a run with the rule.
+The rule is removed, and the result is the median node's sync latency again. The original script now has 0 to 769 timeouts in 5 runs, against 4,253 in a run with the rule.
 
 The removal alone failed `TestAppendsAfterAHandoverToSlowFollowersDoNotMiss` in 4 of 6 runs. A hung disk kept reporting its last, short fsync, which hid
 the slow disk that the quorum needed. A node now counts its running fsync too, without the wait for bandwidth, as it would once that has ended.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -114,4 +115,38 @@ func TestStalledLeaderWithACutLinkIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func killLeaderOnSlowDisks(t *testing.T, syncLatency time.Duration) (result *loadgen.Result) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		load := loadgen.Config{
+			Logs: 12, Rate: 100, RecordBytes: 100, Duration: 20 * time.Second, Deadline: 15 * time.Second, Verify: true,
+		}
+		waitForResult := c.StartLoadFrom(c.NewClient("publisher", client.WithAppendTimeout(load.Deadline)), load)
+		leader := c.FindReplicas(load.FormatLogName(0))[0]
+		for _, node := range c.Nodes {
+			node.Disk.SetSpeed(disk.Speed{SyncLatency: syncLatency})
+		}
+		time.Sleep(8 * time.Second)
+		leader.Kill()
+		result = waitForResult()
+	})
+	return result
+}
+
+// requireFailoverBound checks the 5 s of promise P5.
+func requireFailoverBound(t require.TestingT, result *loadgen.Result) {
+	require.LessOrEqual(t, result.MaxMs, 5000.0)
+	require.Zero(t, result.CountMissed())
+}
+
+func TestFailoverOnSlowDisksDoesNotThrottleTheClient(t *testing.T) {
+	t.Parallel()
+	requireFailoverBound(t, killLeaderOnSlowDisks(t, 400*time.Millisecond))
+}
+
+func TestFailoverOnVerySlowDisksTakesAtMostFiveSeconds(t *testing.T) {
+	t.Parallel()
+	result := killLeaderOnSlowDisks(t, 700*time.Millisecond)
+	knownbug.ExpectFailure(t, "transfers-3", func(t require.TestingT) { requireFailoverBound(t, result) })
 }

@@ -151,7 +151,7 @@ func (r *Replica) admitWaiting(now time.Duration) {
 			return
 		}
 		// Busy would make a client shrink its window, which then takes many slow commits to grow again.
-		if refused == refuseHandover && r.isTransferRunning(now) {
+		if refused == refuseHandover && r.isLeaderChanging(now) {
 			refused = refuseNotLeader
 		}
 		if token := r.popWaiting().token; refused.code != CodeOK {

@@ -106,6 +106,17 @@ func TestTransferThatOutlastsTheAdmissionWaitCausesNoBusy(t *testing.T) {
 	require.Zero(t, writer.counts[CodeBusy], "counts=%v", writer.counts)
 }
 
+func TestAppendThatOutwaitsAnElectedLeadersFirstCommitGetsNoBusy(t *testing.T) {
+	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
+	c.setFsyncDelay(maxHandoverWait + 100*time.Millisecond)
+	c.stopNode(1)
+	for deadline := c.now + time.Minute; c.findLeader(firstLog) == nil; c.runFor(time.Millisecond) {
+		require.Less(t, c.now, deadline, "no leader was elected")
+	}
+	result := c.appendAndWait(encodeAppend(sequencer.Header{}, make([]byte, recordBytes)))
+	require.Equal(t, CodeOK, result.Code, "appendAndWait retries CodeNotLeader, but not CodeBusy")
+}
+
 func TestDegradedLeaderStaysWhileTheQuorumNeedsAnEquallySlowDisk(t *testing.T) {
 	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
 	c.getNode(1).fsyncDelay = 400 * time.Millisecond

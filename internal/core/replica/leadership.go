@@ -99,10 +99,10 @@ func (r *Replica) isTakingOver() bool {
 	return r.core.Role() == raft.RoleCandidate && r.core.Term() == r.leadership.transferTerm
 }
 
-// isTransferRunning reports whether a leader is handing over, or has just taken over and waits for its first commit.
-func (r *Replica) isTransferRunning(now time.Duration) bool {
-	return r.core.Transferee() != 0 || (r.core.Term() == r.leadership.transferTerm && !r.core.HasCommittedInTerm() &&
-		r.stall.findCause(now, reportedStallDuration) == "")
+// isLeaderChanging reports whether a leader is handing over, or has just been elected and waits for its first commit.
+func (r *Replica) isLeaderChanging(now time.Duration) bool {
+	return r.core.Transferee() != 0 ||
+		(!r.core.HasCommittedInTerm() && r.stall.findCause(now, reportedStallDuration) == "")
 }
 
 func (r *Replica) isBacklogged() bool {
