@@ -36,7 +36,7 @@ func (m *model) requireLookupsAroundDamage(t *testing.T, s *Store, random *rand.
 
 func TestOnlyLookupsThatReachUnindexedDamageFail(t *testing.T) {
 	const frameCount = 100
-	for seed := range uint64(12) {
+	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := newModel(seed, 4*frameCount)
 		fs := vfs.NewMemFS()

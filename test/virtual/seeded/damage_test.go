@@ -50,6 +50,7 @@ func (s *scenario) backUpDisks() {
 func (s *scenario) damageDisk(node *virtual.Node) {
 	require.Nil(s.t, s.damagedNode)
 	s.damagedNode = node
+	s.hasDamagedDisk = true
 	kinds := []string{"empty", "restored", "restored in place"}
 	write := s.disks[node].lastWrite.Load()
 	if write != nil && measureFile(node, write.path) > write.offset {

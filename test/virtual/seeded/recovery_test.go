@@ -66,7 +66,7 @@ func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.R
 // exportArchive records the contents of an archive and deletes it, which the cluster needs to be healthy again.
 func (s *scenario) exportArchive(ctx context.Context, archive *weirv1.Archive) error {
 	admin := s.members[0].Admin
-	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, IncludeUnverified: true}
+	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, IncludeUnverified: s.hasDamagedDisk}
 	// The manifest of a deleted archive reappears with an error if it is damaged.
 	for archive.Error == "" {
 		page, err := admin.ReadArchive(ctx, request)

@@ -41,6 +41,8 @@ type scenario struct {
 	faults      faultState
 	// damagedNode, if not nil, has a disk that has lost synced data since the cluster was last healthy.
 	damagedNode *virtual.Node
+	// hasDamagedDisk means that any node has been damagedNode. Only then may an archive have unverified records.
+	hasDamagedDisk bool
 	// hasRestartedNode means that a process has started since the cluster was last healthy.
 	hasRestartedNode bool
 }
