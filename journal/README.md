@@ -134,7 +134,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [audit-1: a leader that missed a move and a raised retention removes records](bug-audit-1-missed-move.md)
 - [audit-2: an idle log never expired if its leader changed more often than its retention age](bug-audit-2-idle-log-never-expires.md)
 - [audit-3: a new `Tail` of an existing log gets `NOT_FOUND`](bug-audit-3-new-tail.md)
-- [audit-4: a snapshot needs twice the retention (partly open)](bug-audit-4-snapshot-space.md)
+- [audit-4: a snapshot needs twice the retention](bug-audit-4-snapshot-space.md)
 - [backups-1: a restore discards a WAL because one log has changed its replicas](bug-backups-1-discarded-wal.md)
 - [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
 - [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
@@ -165,20 +165,24 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [commands-3: `weir verify NAME` called an existing log absent](bug-commands-3-verify-absent-log.md)
 - [commands-4: `weir bench` needed the catalog's leader with some flags](bug-commands-4-bench-without-catalog.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
+- [copies-1: a restart after a move archived replicas of logs that were once recovered](bug-copies-1-restart-after-a-move.md)
+- [copies-2: a crash during a deletion archived the stores of moved replicas](bug-copies-2-interrupted-deletion.md)
 - [copies-2: `log recover --possible-loss` omitted a log that shrank after the copy](bug-copies-2-shrunk-log.md)
+- [copies-3: copies that start while their originals are paused stop the cluster (open)](bug-copies-3-paused-originals.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [damage-1: a read that passes a damaged frame starts no repair](bug-damage-1-passed-damage.md)
-- [damage-2: after a restart, an unrepairable frame fails every key lookup (open)](bug-damage-2-unindexed-keys.md)
+- [damage-2: after a restart, an unrepairable frame failed every key lookup](bug-damage-2-unindexed-keys.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
-- [durability-1: the last intact copy in an unusable import is never used for a repair (open)](bug-durability-1-last-copy-in-an-import.md)
-- [durability-2: the status is `healthy` after a repair has failed (open)](bug-durability-2-status-omits-damage.md)
+- [durability-1: the last intact copy in an unusable import is never used for a repair](bug-durability-1-last-copy-in-an-import.md)
+- [durability-2: the status is `healthy` after a repair has failed](bug-durability-2-status-omits-damage.md)
+- [durability-3: a catch-up overwrites the last intact copy of a record](bug-durability-3-import-overwrites-last-copy.md)
 - [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
-- [empty-produce: KafkaJS resolves sends that were not stored (open)](bug-empty-produce-kafkajs.md)
+- [empty-produce: KafkaJS resolves sends that were not stored](bug-empty-produce-kafkajs.md)
 - [equal-batch: a new KafkaJS batch is acknowledged as the retry of an equal one](bug-equal-batch-false-retry.md)
 - [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
 - [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
@@ -195,8 +199,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
-- [foreign-frames: a foreign frame raises the end of a store without a WAL (open)](bug-foreign-frames-inflated-end.md)
+- [foreign-frames: a recovery presented foreign frames as records of the log](bug-foreign-frames-inflated-end.md)
 - [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
+- [frames-1: another log's first block is served, and never repaired (open)](bug-frames-1-foreign-first-block.md)
+- [frames-2: a recovery without the WAL forgets keys that a raised window has extended (open)](bug-frames-2-recovered-key-window.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
@@ -230,7 +236,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
 - [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
-- [journal-24: an overload of large appends reaches quiet logs (open)](bug-journal-24-quiet-logs.md)
+- [journal-24: an overload of large appends reaches quiet logs](bug-journal-24-quiet-logs.md)
 - [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
@@ -262,6 +268,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
+- [late-commit: a refused change of a topic takes effect](bug-late-commit-refused-topic-change.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
@@ -288,15 +295,19 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
 - [The race detector crashed in virtual time](bug-race-detector-crash.md)
+- [records-1: after a restart, a torn write in a recycled WAL file makes the node suspect](bug-records-1-unscanned-spares.md)
+- [records-2: a raised idempotency window does not extend the live keys](bug-records-2-raised-window.md)
+- [records-3: a leader with a stalled disk and one cut link is never replaced](bug-records-3-stalled-leader-with-cut-link.md)
+- [records-4: a leader whose gRPC port nobody reaches keeps its logs](bug-records-4-unreachable-grpc-port.md)
 - [`log recover` overlooked nodes that had returned up to 300 ms earlier](bug-recovery-during-a-backoff.md)
 - [recovery-offset: `log recover --yes` continues from an earlier offset than it has shown](bug-recovery-offset-below-its-plan.md)
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
 - [refused-retry: a real Kafka retry is refused as a new send (open)](bug-refused-retry-short-timeout.md)
 - [refusing-leader: a new Go client cannot reach a leader that refuses new connections](bug-refusing-leader-new-connections.md)
-- [removals-1, removals-2: the survivor of an undone recovery served its records (partly open)](bug-removals-1-undone-recovery.md)
+- [removals-1, removals-2: the survivor of an undone recovery served its records](bug-removals-1-undone-recovery.md)
 - [removals-4: a log that is created before its restored nodes start waits for an operator (open)](bug-removals-4-creation-before-a-restore.md)
-- [removals-5: another directory of a survivor's node joined the recovered log (open)](bug-removals-5-later-directory.md)
-- [removals-6: a stopped node of v0.2.0 is removed without the wait for its archives (open)](bug-removals-6-unreported-archives.md)
+- [removals-5: another directory of a survivor's node joined the recovered log](bug-removals-5-later-directory.md)
+- [removals-6: a stopped node of v0.2.0 is removed without the wait for its archives](bug-removals-6-unreported-archives.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
 - [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
 - [restores-1, restores-4, restores-6: the carry-over was skipped, blocked a recovery, or undid a later change](bug-restores-1-carry-over.md)
@@ -309,6 +320,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [review-leads-4: `log recover --yes` omits a paused node](bug-review-leads-4-omitted-node.md)
 - [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
+- [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
+- [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
+- [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
+- [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
+- [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
 - [skipped-response: an isolated node omits one response, and a Java producer hangs](bug-skipped-response-java-hang.md)
@@ -326,16 +342,30 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [storage-9: a lowered retention is exceeded several times over (partly open)](bug-storage-9-lowered-retention.md)
+- [KafkaJS stopped at a node that could not check its token](bug-subscribers-1-unchecked-token.md)
+- [subscribers-2: one cut link stops the calls that a node forwards over it](bug-subscribers-2-cut-link.md)
+- [subscribers-3: a librdkafka member with `read_uncommitted` abandons its partitions](bug-subscribers-3-read-uncommitted.md)
+- [subscribers-4: commits to an unavailable partition expire the session](bug-subscribers-4-commits-delay-heartbeats.md)
+- [Starting consumers stay on an isolated bootstrap server (open)](bug-subscribers-5-isolated-bootstrap-server.md)
+- [subscribers-6: a change of coordinator during a rebalance leaves a member without a consumer](bug-subscribers-6-member-without-consumer.md)
+- [`weir read --follow --cursor` exited during an outage](bug-subscribers-7-follow-with-cursor.md)
+- [The audit record of a change through Kafka had no address](bug-subscribers-8-audit-address.md)
+- [Kafka consumers lose a log on the smaller side of a network partition (open)](bug-subscribers-9-smaller-side.md)
 - [survivors-1: the survivor of an interrupted recovery was archived](bug-survivors-1-interrupted-recovery.md)
-- [survivors-2: a catalog from a lagging node archives a log's only replica (open)](bug-survivors-2-lagging-catalog.md)
+- [survivors-2: a catalog from a lagging node archives a log's only replica](bug-survivors-2-lagging-catalog.md)
 - [thaw-busy: a new leader on busy disks keeps answering `busy` (open)](bug-thaw-sustained-busy.md)
+- [torn-archive: a torn tail made the export of an archive fail](bug-torn-archive-unsynced-tail.md)
+- [transfers-1: slow fsyncs outside the quorum turned an overload's busy into timeouts](bug-transfers-1-queue-as-latency.md)
+- [transfers-2: a quorum with a full disk replaced a stalled leader, and reads stopped](bug-transfers-2-election-with-a-full-voter.md)
+- [transfers-3: a failover on slow disks takes over 5 s (open)](bug-transfers-3-slow-failover.md)
 - [trims-1, trims-2, trims-5: a recovered catalog takes effect before its carry-over](bug-trims-1-pending-carry-over.md)
 - [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
-- [unknown-producer: an idempotent librdkafka producer stops after a failover (open)](bug-unknown-producer-librdkafka.md)
+- [unknown-producer: an idempotent librdkafka producer stops after a failover](bug-unknown-producer-librdkafka.md)
 - [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (open)](bug-unlisted-cursor-group-deletion.md)
 - [unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery](bug-unrecorded-recovery-and-shrink.md)
+- [unseen-leader: the status called a log unavailable that took appends](bug-unseen-leader-false-unavailable.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
 - [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
 - [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)](bug-upgrades-3-chown-after-v0.1.0.md)
