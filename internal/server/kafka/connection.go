@@ -58,9 +58,10 @@ type connection struct {
 	stream    net.Conn
 	exchanges chan *exchange
 
-	// session, readGap, droppedBatches and lengthBuffer belong to the reader.
-	session session
-	readGap readGap
+	// session, mayBeLibrdkafka, readGap, droppedBatches and lengthBuffer belong to the reader.
+	session         session
+	mayBeLibrdkafka bool
+	readGap         readGap
 	// droppedBatches are missing from the last frame.
 	droppedBatches []droppedBatch
 	lengthBuffer   [frameLengthBytes]byte

@@ -41,7 +41,7 @@ func newGroupAPI[Request kmsg.Request, Response kmsg.Response](
 func (c *call) describeGroupClient() group.Client {
 	return group.Client{
 		Rights: c.caller, ID: c.clientID, Host: c.clientHost, IsLate: c.age.isLate,
-		HasQueuedRequests: len(c.queuedExchanges) > 0,
+		HasQueuedRequests: len(c.queuedExchanges) > 0, MayBeLibrdkafka: c.mayBeLibrdkafka,
 	}
 }
 

@@ -27,6 +27,8 @@ type requestHeader struct {
 type call struct {
 	session
 	clientID string
+	// mayBeLibrdkafka is not set for Produce.
+	mayBeLibrdkafka bool
 	// age is not set for Produce.
 	age requestAge
 	// queuedExchanges is the connection's queue, of which a handler only reads the length. It is not set for Produce.
@@ -75,6 +77,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	case c.session.deferredError != nil:
 		return nil, c.session.deferredError
 	case header.key == kmsg.ApiVersions:
+		c.mayBeLibrdkafka = matchesLibrdkafka(header.version, body)
 		return answerAPIVersions(header, err), c.server.checkBootstrap(header.version)
 	case err != nil:
 		return nil, err
@@ -92,11 +95,20 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	sender.age = c.newRequestAge()
 	sender.queuedExchanges = c.exchanges
 	sender.clientID = string(clientID)
+	sender.mayBeLibrdkafka = c.mayBeLibrdkafka
 	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
 	if err == nil {
 		pending.heldBytes = len(clientID) + min(len(body), unreservedBodyBytes)
 	}
 	return pending, err
+}
+
+// matchesLibrdkafka reports whether librdkafka may have sent the ApiVersions request with version and body. It sends a
+// software name on every connection, but each of its bindings has another. Sarama sends a fixed name, or no request.
+func matchesLibrdkafka(version int16, body []byte) bool {
+	const firstSoftwareNameVersion = 3
+	reader := kbin.Reader{Src: body}
+	return version >= firstSoftwareNameVersion && reader.UnsafeCompactString() != "sarama" && reader.Ok()
 }
 
 func (c *connection) admitCall(sender *call) error {

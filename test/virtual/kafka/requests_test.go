@@ -35,7 +35,7 @@ func (b broker) receiveResponse(request kmsg.Request) (kmsg.Response, error) {
 		return nil, err
 	}
 	response := request.ResponseKind()
-	if response.IsFlexible() {
+	if response.IsFlexible() && request.Key() != kmsg.ApiVersions.Int16() {
 		return response, response.ReadFrom(frame[5:])
 	}
 	return response, response.ReadFrom(frame[4:])

@@ -146,7 +146,7 @@ func (s *Service) OffsetFetch(
 		for index, partition := range topic.Partitions {
 			fetched := describeCursor(partition, cursors[index], groupErr)
 			if request.Topics != nil || fetched.Offset != noOffset {
-				if request.Version >= firstUnstableOffsetVersion {
+				if client.MayBeLibrdkafka && request.Version >= firstUnstableOffsetVersion {
 					markForRetry(&fetched)
 				}
 				result.Partitions = append(result.Partitions, fetched)
@@ -162,7 +162,8 @@ func (s *Service) OffsetFetch(
 
 // markForRetry replaces the copy in fetched of a retriable error of the group. If its assignment has changed since the
 // request, librdkafka abandons a partition after any error but UNSTABLE_OFFSET_COMMIT. It then continues from the
-// offset in the response, so noOffset would make it apply auto.offset.reset.
+// offset in the response, so noOffset would make it apply auto.offset.reset. Sarama must get the original error:
+// it reads only that of the partition, and would keep a former coordinator.
 func markForRetry(fetched *kmsg.OffsetFetchResponseTopicPartition) {
 	switch fetched.ErrorCode {
 	case kerr.NotCoordinator.Code, kerr.CoordinatorLoadInProgress.Code, kerr.CoordinatorNotAvailable.Code:

@@ -69,6 +69,8 @@ func TestFailedOffsetFetchMarksEachPartitionForRetry(t *testing.T) {
 	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
 		first.service.config.ListPartitions = listTwoPartitions
 		first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-1"}
+		client := first.getClient()
+		client.MayBeLibrdkafka = true
 		for _, expected := range []struct {
 			version        int16
 			requiresStable bool
@@ -79,7 +81,7 @@ func TestFailedOffsetFetchMarksEachPartitionForRetry(t *testing.T) {
 			{7, false, kerr.UnstableOffsetCommit.Code, -1000},
 			{6, false, kerr.CoordinatorLoadInProgress.Code, -1},
 		} {
-			response := first.service.OffsetFetch(t.Context(), first.getClient(), &kmsg.OffsetFetchRequest{
+			response := first.service.OffsetFetch(t.Context(), client, &kmsg.OffsetFetchRequest{
 				Version: expected.version, Group: testGroup, RequireStable: expected.requiresStable,
 				Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{0, 1}}},
 			})

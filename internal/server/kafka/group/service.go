@@ -78,6 +78,8 @@ type Client struct {
 	IsLate func() bool
 	// HasQueuedRequests is true if later requests of the connection were waiting when this one began.
 	HasQueuedRequests bool
+	// MayBeLibrdkafka is false if the start of the connection rules out that library.
+	MayBeLibrdkafka bool
 }
 
 // checkChangeDeadline returns an error that clients retry. It belongs in the change that decides the request.
