@@ -17,6 +17,12 @@ checkpoints, and both are in the WAL. The frames do not show when the window was
 
 An exact fix must keep the extension outside the WAL, in a new file that snapshots and archives also maintain.
 
+## Partial fix
+
+Since [frames-3](bug-frames-3-unchanged-window.md), stored expiries are in a time that pauses at a raise, so keys from both sides of it
+keep their distance. What stays open is a newest key from between the change of the setting and the raise's control entries: its stored expiry
+includes the growth, so the recovery resumes too late for the earlier keys.
+
 ## Test
 
-`TestSalvageWithoutACheckpointKeepsAnExtendedKey` is expected to fail.
+`TestSalvageWithoutACheckpointKeepsAnExtendedKey` passes. `TestSalvageWithoutACheckpointKeepsAKeyAfterALateExtension` is expected to fail.

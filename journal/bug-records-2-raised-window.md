@@ -22,6 +22,8 @@ memory of every log once after the upgrade.
 
 ## Cost
 
+The first cost below refused appends, and [frames-3](bug-frames-3-unchanged-window.md) replaced the length of the pause.
+
 - A key does not record its creation, so it outlives the new window by its age at the raise. The log briefly holds the keys of both
   windows. The first update that names an unchanged window counts as a raise.
 - v0.2.0 cannot execute the command. Below cluster version 3, an upgraded node reports an error for a raise, which then applies only

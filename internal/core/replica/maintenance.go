@@ -81,7 +81,7 @@ func (r *Replica) buildPolicy() sequencer.Policy {
 	}
 	if r.host.ClusterVersion() >= ids.ClusterVersion3 {
 		policy.FirstStoredOffset = r.host.GetFirstStoredOffset()
-		policy.NeedsKeyExtension = r.isKeyWindowRaised
+		policy.NeedsKeyExtension = r.isKeyWindowRaised && r.sequencedIndex >= r.maintenance.formerWindowIndex
 	}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow

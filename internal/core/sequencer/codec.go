@@ -57,7 +57,7 @@ func (s *logState) encode(data []byte) []byte {
 		data = s.producers.recordProducers.encode(data)
 	}
 	if extension := s.keyExtension; extension != (keyExtension{}) {
-		data = appendVarints(data, uint64(extension.startTime), uint64(extension.endSeconds), uint64(extension.windowSeconds))
+		data = appendVarints(data, uint64(extension.pauseTime), uint64(extension.delaySeconds), uint64(extension.windowSeconds))
 	}
 	return data
 }
@@ -270,7 +270,7 @@ func (s *logState) decode(data []byte) error {
 	}
 	if version >= 3 && len(d.data) > 0 {
 		s.keyExtension = keyExtension{
-			startTime: d.readDuration(), endSeconds: uint32(d.readUint()), windowSeconds: uint32(d.readUint()),
+			pauseTime: d.readDuration(), delaySeconds: uint32(d.readUint()), windowSeconds: uint32(d.readUint()),
 		}
 	}
 	if d.failed || len(d.data) > 0 {

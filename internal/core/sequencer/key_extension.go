@@ -1,38 +1,105 @@
 package sequencer
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// keyExtension keeps keys beyond the expiry that is stored with them, after their log's window was raised.
+// keyExtension keeps keys longer after their log's window was raised. Their stored expiries are in key time, which
+// follows log time, but pauses for as long as each raise has added to the window.
 type keyExtension struct {
-	// The keys that were live at the log time startTime do not expire before endSeconds, which is at most
-	// logState.lastKeyExpiry.
-	startTime  time.Duration
-	endSeconds uint32
+	// pauseTime is the key time of the latest pause, and delaySeconds the total length of all pauses.
+	pauseTime    time.Duration
+	delaySeconds uint32
 	// windowSeconds is a window that every live key has at least. It is zero until the first CommandExtendKeys.
 	windowSeconds uint32
 }
 
-// getKeyTime returns the log time with which the stored expiries of keys are compared. It never decreases, so an
+// getKeyTime returns the time with which the stored expiries of keys are compared. It never decreases, so an
 // expired key stays expired.
 func (s *logState) getKeyTime() time.Duration {
-	if hasExpired(s.keyExtension.endSeconds, s.logTime) {
-		return s.logTime
+	return max(s.keyExtension.pauseTime, s.getDelayedTime())
+}
+
+// getDelayedTime returns the key time from which the window of a new key counts. It precedes getKeyTime during a pause.
+func (s *logState) getDelayedTime() time.Duration {
+	return s.logTime - time.Duration(s.keyExtension.delaySeconds)*time.Second
+}
+
+// convertToLogSeconds returns the log time at which key time reaches keySeconds, which must be in the future.
+func (s *logState) convertToLogSeconds(keySeconds uint32) uint32 {
+	return addSaturating(keySeconds, s.keyExtension.delaySeconds)
+}
+
+// getEarliestKeyExpiry returns the log time, in seconds, before which no stored expiry of a live key is reached.
+func (s *logState) getEarliestKeyExpiry() uint32 {
+	return s.convertToLogSeconds(uint32(s.getKeyTime()/time.Second) + 1)
+}
+
+// extendKeys executes CommandExtendKeys: it delays the expiry of all live keys by the growth of the window.
+func (s *logState) extendKeys(operand uint64) {
+	formerSeconds, windowSeconds := uint32(operand>>32), uint32(operand)
+	growthSeconds := subtractSaturating(windowSeconds, max(formerSeconds, s.keyExtension.windowSeconds))
+	// No key needs to outlive one that is created now.
+	limitSeconds := addSaturating(roundUpToSeconds(s.logTime), windowSeconds)
+	if cutoff := &s.keyCutoff; cutoff.pendingSeconds != 0 {
+		cutoff.pendingSeconds += min(growthSeconds, subtractSaturating(limitSeconds, cutoff.pendingSeconds))
 	}
-	return s.keyExtension.startTime
-}
-
-// HasKeyWindow reports whether a CommandExtendKeys has ensured that every live key has at least window.
-func (s *logState) HasKeyWindow(window time.Duration) bool {
-	return s.keyExtension.windowSeconds >= roundUpToSeconds(window)
-}
-
-// extendKeys keeps all live keys for at least windowSeconds from now, because a key does not record its creation.
-func (s *logState) extendKeys(windowSeconds uint32) {
-	endSeconds := max(s.keyExtension.endSeconds, roundUpToSeconds(s.logTime)+windowSeconds)
-	s.keyExtension = keyExtension{startTime: s.getKeyTime(), endSeconds: endSeconds, windowSeconds: windowSeconds}
-	s.lastKeyExpiry = max(s.lastKeyExpiry, endSeconds)
-	if s.keyCutoff.pendingSeconds != 0 {
-		s.keyCutoff.pendingSeconds = max(s.keyCutoff.pendingSeconds, endSeconds)
+	pauseSeconds := min(growthSeconds, subtractSaturating(limitSeconds, s.getEarliestKeyExpiry()))
+	s.lastKeyExpiry = addSaturating(s.lastKeyExpiry, pauseSeconds)
+	s.keyExtension = keyExtension{
+		pauseTime: s.getKeyTime(), delaySeconds: s.keyExtension.delaySeconds + pauseSeconds, windowSeconds: windowSeconds,
 	}
 	s.producers.recordProducers.isVersion3 = true
 }
+
+// observedWindows holds lower bounds of the windows of a State's keys, which a Key does not record. It is not
+// replicated, so only plans may depend on it. The zero value knows nothing, which suits restored keys.
+type observedWindows struct {
+	// The keys from offset on have at least laterSeconds, and the live keys below it at least earlierSeconds.
+	offset                       uint64
+	earlierSeconds, laterSeconds uint32
+}
+
+// observeKeyWindow is called before the insertion of a key with offset and windowSeconds.
+func (s *State) observeKeyWindow(offset uint64, windowSeconds uint32) {
+	if windowSeconds != s.windows.laterSeconds {
+		s.windows = observedWindows{offset: offset, earlierSeconds: s.computeMinKeyWindow(), laterSeconds: windowSeconds}
+	}
+}
+
+// limitSeconds accounts for a CommandShortenKeys with the operand windowSeconds.
+func (w *observedWindows) limitSeconds(windowSeconds uint32) {
+	w.earlierSeconds = min(w.earlierSeconds, windowSeconds)
+	w.laterSeconds = min(w.laterSeconds, windowSeconds)
+}
+
+// computeMinKeyWindow returns a window, in seconds, that every live key has at least.
+func (s *State) computeMinKeyWindow() uint32 {
+	if s.KeyCount() == 0 {
+		return math.MaxUint32
+	}
+	seconds := s.windows.laterSeconds
+	if s.IsRestoringKeys() || s.keys.getOldest().Offset < s.windows.offset {
+		seconds = min(seconds, s.windows.earlierSeconds)
+	}
+	return max(seconds, s.keyExtension.windowSeconds)
+}
+
+// HasKeyWindow reports whether every live key is known to have at least window.
+func (s *State) HasKeyWindow(window time.Duration) bool {
+	return s.computeMinKeyWindow() >= roundUpToSeconds(window)
+}
+
+// planKeyExtension also plans an entry for keys that have window already. It extends nothing, but records their
+// window, which a restart or a snapshot would lose.
+func (p *maintenancePlanner) planKeyExtension(window time.Duration) {
+	windowSeconds := roundUpToSeconds(window)
+	if p.KeyCount() > 0 && p.keyExtension.windowSeconds < windowSeconds {
+		p.plan = Maintenance{Command: CommandExtendKeys, Operand: uint64(p.computeMinKeyWindow())<<32 | uint64(windowSeconds)}
+	}
+}
+
+func addSaturating(a, b uint32) uint32 { return a + min(b, math.MaxUint32-a) }
+
+func subtractSaturating(a, b uint32) uint32 { return a - min(a, b) }

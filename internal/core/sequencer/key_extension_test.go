@@ -11,7 +11,12 @@ import (
 
 // enforceKeyWindow commits the entries that are due for l.keyWindow and a retention that only live keys delay.
 func (l *testLog) enforceKeyWindow() {
-	policy := Policy{KeyWindow: l.keyWindow, NeedsKeyExtension: true, NeedsKeyMemory: true, Retention: Retention{MaxBytes: 1}}
+	policy := Policy{NeedsKeyExtension: true, NeedsKeyMemory: true, Retention: Retention{MaxBytes: 1}}
+	l.enforceKeyPolicy(policy)
+}
+
+func (l *testLog) enforceKeyPolicy(policy Policy) {
+	policy.KeyWindow = l.keyWindow
 	for entryCount := 0; ; entryCount++ {
 		plan := l.state.PlanMaintenance(policy, l.term, l.now)
 		if plan.Command == 0 || plan.Delay > 0 {
@@ -29,14 +34,27 @@ func TestKeysFollowAnySequenceOfWindows(t *testing.T) {
 		// creationTimes has the keys whose age has never reached the window.
 		creationTimes := map[KeyHash]time.Duration{}
 		isExpired := map[KeyHash]bool{}
+		// maxExpiries has the expiry at each append, plus the growth of the window since.
+		maxExpiries := map[KeyHash]time.Duration{}
+		var lastExpiry time.Duration
 		var follower State
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(*rapid.T) {
 				hash := HashKey(fmt.Sprint(l.index))
 				l.commitAppend(Header{Key: hash}, "value")
 				creationTimes[hash] = l.now
+				lastExpiry = max(lastExpiry, time.Duration(roundUpToSeconds(l.now)+roundUpToSeconds(l.keyWindow))*time.Second)
+				maxExpiries[hash] = lastExpiry
 			},
-			"setWindow": func(t *rapid.T) { l.keyWindow = maxWindow / time.Duration(rapid.IntRange(1, 20).Draw(t, "divisor")) },
+			"setWindow": func(t *rapid.T) {
+				formerSeconds := roundUpToSeconds(l.keyWindow)
+				l.keyWindow = maxWindow / time.Duration(rapid.IntRange(1, 20).Draw(t, "divisor"))
+				growth := time.Duration(subtractSaturating(roundUpToSeconds(l.keyWindow), formerSeconds)) * time.Second
+				lastExpiry += growth
+				for hash := range maxExpiries {
+					maxExpiries[hash] += growth
+				}
+			},
 			"advanceTime": func(t *rapid.T) {
 				l.now += time.Duration(rapid.IntRange(1, 40).Draw(t, "steps")) * 700 * time.Millisecond
 			},
@@ -56,13 +74,19 @@ func TestKeysFollowAnySequenceOfWindows(t *testing.T) {
 					isLive := l.state.ContainsKey(key.Hash)
 					require.Equal(t, isLive, l.applied.IsKeyLive(&key), "key=%+v", key)
 					require.False(t, isRequired && !isLive, "key=%+v expired early", key)
+					require.False(t, isLive && l.now >= maxExpiries[key.Hash], "key=%+v expires late", key)
 					require.False(t, isLive && isExpired[key.Hash], "key=%+v is live after its expiry", key)
 					require.False(t, isLive && key.Offset < l.state.FirstOffset(), "key=%+v was trimmed", key)
 					isExpired[key.Hash] = !isLive
 				}
 			},
 		})
+		// A cutoff that is pending at a raise defers the next one.
+		hasPendingCutoff := l.state.keyCutoff.pendingSeconds != 0
 		l.now += maxWindow + time.Second
+		if hasPendingCutoff {
+			l.now = max(l.now, lastExpiry)
+		}
 		l.enforceKeyWindow()
 		require.Zero(t, l.state.KeyCount())
 	})
@@ -91,7 +115,8 @@ func TestLoweredWindowEndsAnExtension(t *testing.T) {
 func TestSalvagedStateKeepsAnExtension(t *testing.T) {
 	l := createLogWithExtendedKey(t)
 	l.commitAppend(Header{Key: HashKey("later")}, "value")
-	salvaged := NewSalvagedState(StoredRecords{NextOffset: 2, LastKey: l.keys[1], Earlier: l.applied}, l.index+1, l.keyWindow)
+	records := StoredRecords{NextOffset: 2, LastKey: l.keys[1], Earlier: l.applied, MayHaveKeyExtension: true}
+	salvaged := NewSalvagedState(records, l.index+1, l.keyWindow)
 	state, err := RestoreState(salvaged.Encode(nil), l.keys)
 	require.NoError(t, err)
 	require.Equal(t, 2, state.KeyCount())

@@ -18,7 +18,7 @@ type Key struct {
 	Hash        KeyHash
 	PayloadHash uint64
 	Offset      uint64
-	// ExpirySeconds is the log time at which the key is forgotten, unless a keyCutoff or a keyExtension applies.
+	// ExpirySeconds is the key time (see keyExtension) at which the key is forgotten, unless a keyCutoff applies.
 	ExpirySeconds uint32
 }
 
@@ -86,7 +86,8 @@ func (s *logState) shortenKeys(windowSeconds uint64) {
 		s.keyCutoff.pendingOffset = s.end.offset
 		s.keyCutoff.pendingSeconds = expirySeconds
 		s.lastKeyExpiry = expirySeconds
-		s.keyExtension.endSeconds = min(s.keyExtension.endSeconds, expirySeconds)
+		// A pause of key time ends with the keys that it has extended.
+		s.keyExtension.delaySeconds -= subtractSaturating(s.getEarliestKeyExpiry(), expirySeconds)
 		s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, uint32(windowSeconds))
 	}
 }

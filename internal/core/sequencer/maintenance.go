@@ -13,7 +13,8 @@ type Policy struct {
 	Retention Retention
 	// KeyWindow is the longest remaining life of an idempotency key. It needs payload version 2.
 	KeyWindow time.Duration
-	// NeedsKeyExtension asks that every live key have at least KeyWindow. It needs ids.ClusterVersion3.
+	// NeedsKeyExtension asks that every live key have at least KeyWindow. It needs ids.ClusterVersion3, and that no
+	// unsequenced append has a shorter window.
 	NeedsKeyExtension bool
 	// NeedsKeyMemory asks for an entry as soon as the oldest key can expire, because refused appends expire none.
 	NeedsKeyMemory bool
@@ -65,8 +66,8 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 	}
 	planner.planKeys(policy.KeyWindow)
 	planner.planProducers(policy.ProducerQuotaBytes)
-	if policy.NeedsKeyExtension && !s.HasKeyWindow(policy.KeyWindow) {
-		planner.plan = Maintenance{Command: CommandExtendKeys, Operand: uint64(roundUpToSeconds(policy.KeyWindow))}
+	if policy.NeedsKeyExtension {
+		planner.planKeyExtension(policy.KeyWindow)
 	}
 	if term != s.stampTerm {
 		// Log time stands still until this term has a stamped entry.
@@ -138,7 +139,7 @@ func (p *maintenancePlanner) planOldestKeyExpiry() {
 	if p.keys.count == 0 {
 		return
 	}
-	expirySeconds := max(p.keys.getOldest().ExpirySeconds, p.keyExtension.endSeconds)
+	expirySeconds := p.convertToLogSeconds(p.keys.getOldest().ExpirySeconds)
 	expirySeconds = min(expirySeconds, cmp.Or(p.keyCutoff.pendingSeconds, expirySeconds))
 	p.scheduleEntry(time.Duration(expirySeconds) * time.Second)
 }

@@ -34,7 +34,8 @@ const (
 	CommandInsertMarks
 	// CommandExpireKeys ends the idempotency keys below an offset.
 	CommandExpireKeys
-	// CommandExtendKeys keeps all live idempotency keys for at least a number of seconds.
+	// CommandExtendKeys raises the window of the live idempotency keys from the seconds in the operand's high 32 bits
+	// to those in its low 32 bits.
 	CommandExtendKeys
 	commandLimit
 )

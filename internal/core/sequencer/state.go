@@ -30,7 +30,7 @@ type logState struct {
 	marks       []mark
 	timestamp   int64
 
-	// lastKeyExpiry keeps keys in expiry order when the window is shortened.
+	// lastKeyExpiry keeps keys in expiry order when the window is shortened. It is in log time.
 	lastKeyExpiry uint32
 	keyCutoff     keyCutoff
 	keyExtension  keyExtension
@@ -104,9 +104,10 @@ func (s *logState) storeRecords(payload *Payload) Result {
 }
 
 func (s *logState) createKey(payload *Payload, offset uint64) Key {
-	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1))
+	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1), s.getEarliestKeyExpiry())
 	s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, payload.keyWindowSeconds)
-	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: s.lastKeyExpiry}
+	expirySeconds := s.lastKeyExpiry - s.keyExtension.delaySeconds
+	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: expirySeconds}
 }
 
 func (s *logState) executeCursorCommand(index uint64, payload *Payload) Result {
@@ -153,7 +154,7 @@ func (s *logState) executeControl(payload *Payload) {
 	case CommandShortenKeys:
 		s.shortenKeys(payload.ExpectedOffset)
 	case CommandExtendKeys:
-		s.extendKeys(uint32(min(payload.ExpectedOffset, uint64(MaxDuration/time.Second))))
+		s.extendKeys(payload.ExpectedOffset)
 	case CommandExpireKeys:
 		s.keyCutoff.firstOffset = max(s.keyCutoff.firstOffset, min(payload.ExpectedOffset, s.end.offset))
 	case CommandInsertMarks:
@@ -168,6 +169,7 @@ type State struct {
 	keys keyTable
 	// pendingKeys follow keys, and wait for RestoreKeys.
 	pendingKeys keyQueue
+	windows     observedWindows
 }
 
 // KeyCount returns the number of live idempotency keys, including those that wait for RestoreKeys.
@@ -237,6 +239,9 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
 		s.executeControl(&payload)
+		if payload.Command == CommandShortenKeys {
+			s.windows.limitSeconds(uint32(payload.ExpectedOffset))
+		}
 		s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
 		return Result{Outcome: OutcomeExecuted}
 	}
@@ -262,6 +267,7 @@ func (s *State) decideAppend(payload *Payload) Result {
 	result := s.storeRecords(payload)
 	if payload.HasKey() {
 		key := s.createKey(payload, result.Offset)
+		s.observeKeyWindow(key.Offset, payload.keyWindowSeconds)
 		s.keys.insert(&key)
 	}
 	return result

@@ -300,11 +300,13 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 }
 
 // confirmUpdate confirms the change that request has made to former. An unchanged window counts as raised, because
-// request may repeat an unconfirmed raise.
+// request may repeat an unconfirmed raise. The leader then extends only keys that may have a shorter window. Cluster
+// version 2 cannot extend keys, but records whether the settings were ever changed.
 func (s *Service) confirmUpdate(ctx context.Context, former *catalog.Log, request *weirv1.UpdateLogRequest) error {
 	window := cmp.Or(time.Duration(request.GetIdempotencyWindowMs())*time.Millisecond, replica.DefaultKeyWindow)
-	isWindowRaised := request.IdempotencyWindowMs != nil &&
-		window >= cmp.Or(former.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
+	formerWindow := cmp.Or(former.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
+	mayRepeatRaise := former.SettingsVersion != 0 || s.cluster.Catalog().ClusterVersion() != ids.ClusterVersion2
+	isWindowRaised := request.IdempotencyWindowMs != nil && (window > formerWindow || (window == formerWindow && mayRepeatRaise))
 	return s.cluster.ConfirmSettings(ctx, former.ID, isWindowRaised)
 }
 

@@ -34,6 +34,7 @@ func (e *Engine) CreateSalvageCheckpoint(
 			FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
 			Earlier:                replayed.sequencer,
 			MayHaveRecordProducers: version >= ids.ClusterVersion2,
+			MayHaveKeyExtension:    version >= ids.ClusterVersion3,
 		}
 		err := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
 			records.LastKey, _ = sequencer.DecodeKey(annotation)

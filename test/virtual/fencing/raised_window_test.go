@@ -71,3 +71,34 @@ func TestRepeatedRaiseExtendsKeysAfterAnUpgrade(t *testing.T) {
 		f.requireExtendedKey()
 	})
 }
+
+func (f fixture) trySetDefaultWindow(node *virtual.Node) error {
+	request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(0))}
+	_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
+	return err
+}
+
+func TestUnchangedWindowExtendsNoKey(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
+		time.Sleep(replica.DefaultKeyWindow * 3 / 4)
+		f.appendValues(f.FindLeader(testLog), testLog, "later")
+		f.WaitUntil("the update is confirmed", func(context.Context) error { return f.trySetDefaultWindow(f.Nodes[0]) })
+		time.Sleep(replica.DefaultKeyWindow / 2)
+		f.appendValues(f.FindLeader(testLog), testLog, "shared", "later")
+		f.requireValues(testLog, "shared", "later", "shared")
+	})
+}
+
+func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		f.lowerClusterVersion(ids.ClusterVersion2)
+		for _, node := range replicas {
+			node.Start()
+		}
+		f.appendValues(replicas[0], testLog, "shared")
+		for range 2 {
+			require.NoError(t, f.trySetDefaultWindow(replicas[0]))
+		}
+	})
+}
