@@ -203,6 +203,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
 - [frames-1: another log's first block is served, and never repaired (open)](bug-frames-1-foreign-first-block.md)
 - [frames-2: a recovery without the WAL forgets keys that a raised window has extended (open)](bug-frames-2-recovered-key-window.md)
+- [frames-3: naming the unchanged idempotency window refuses keyed appends (open)](bug-frames-3-unchanged-window.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
@@ -304,6 +305,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
 - [refused-retry: a real Kafka retry is refused as a new send (open)](bug-refused-retry-short-timeout.md)
 - [refusing-leader: a new Go client cannot reach a leader that refuses new connections](bug-refusing-leader-new-connections.md)
+- [relays-1: Sarama keeps asking a former coordinator for offsets](bug-relays-1-sarama-former-coordinator.md)
 - [removals-1, removals-2: the survivor of an undone recovery served its records](bug-removals-1-undone-recovery.md)
 - [removals-4: a log that is created before its restored nodes start waits for an operator (open)](bug-removals-4-creation-before-a-restore.md)
 - [removals-5: another directory of a survivor's node joined the recovered log](bug-removals-5-later-directory.md)
@@ -314,6 +316,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [restores-2, restores-5: a dropped replica deleted records that its log no longer had](bug-restores-2-shared-offset.md)
 - [restores-3: two restores of one copy assigned the same node IDs and replica IDs](bug-restores-3-repeated-ids.md)
 - [restores-7: a restored node that waited for the catalog blocked its recovery](bug-restores-7-waiting-node.md)
+- [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)
