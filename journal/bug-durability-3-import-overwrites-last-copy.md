@@ -1,4 +1,4 @@
-# durability-3: a catch-up overwrites the last intact copy of a record
+# durability-3: a catch-up overwrites the last intact copy of a record (open)
 
 Found by the fixer of [durability-1](bug-durability-1-last-copy-in-an-import.md), in 20 of 20 runs in virtual time and in the one run on real
 processes. A node loses its WAL and has a damaged frame in its last segment. A later record is damaged on both other replicas. After the
@@ -22,7 +22,17 @@ Opening the store up to its last run was rejected: a foreign run would then join
 ## Cost
 
 Such a log reads its last segment once more, and fetches the range of its runs twice. That includes a new replica whose first snapshot a
-power loss has torn. Applied entries still overwrite runs without the check: they need a leader whose WAL holds the whole log.
+power loss has torn.
+
+## What remains
+
+Applied entries overwrite runs without the check. That needs a leader whose WAL holds the whole log, usually for 10 s after the log's
+creation. A complete catch-up rewrites the frames intact (`TestCatchUpByEntriesRewritesTheOnlyIntactCopy`). If a partition interrupts
+it after a flush whose padding has overwritten the frame, the other replicas compact their WALs, and no segment has the record
+(`TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy`, an expected failure).
+
+No fix was tried. Delaying the apply until the follower's WAL covers the runs could exhaust its credit, and would never end for a
+foreign run. A fix would make such a replica ask for a snapshot in place of entries.
 
 ## Tests
 
