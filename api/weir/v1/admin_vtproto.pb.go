@@ -1960,6 +1960,11 @@ func (m *ReadArchiveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingOffsetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingOffsetCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Cursors) > 0 {
 		for k := range m.Cursors {
 			v := m.Cursors[k]
@@ -4654,6 +4659,9 @@ func (m *ReadArchiveResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.MissingOffsetCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingOffsetCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10767,6 +10775,25 @@ func (m *ReadArchiveResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Cursors[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingOffsetCount", wireType)
+			}
+			m.MissingOffsetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingOffsetCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20832,6 +20859,25 @@ func (m *ReadArchiveResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 			}
 			m.Cursors[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingOffsetCount", wireType)
+			}
+			m.MissingOffsetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingOffsetCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

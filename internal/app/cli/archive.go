@@ -170,21 +170,29 @@ func exportCursors(command *cobra.Command, readPage archivePageReader) error {
 	return json.NewEncoder(command.OutOrStdout()).Encode(cursors)
 }
 
-// exportRecords prints the pages that readPage returns, until one is empty.
+// exportRecords prints the pages that readPage returns, until one is empty. Its error names the offsets of all gaps.
 func exportRecords(command *cobra.Command, from uint64, readPage archivePageReader) error {
 	output := bufio.NewWriter(command.OutOrStdout())
 	encoder := json.NewEncoder(output)
+	var gaps []string
 	for {
 		page, err := readPage(from)
 		records := page.GetRecords()
+		if count := page.GetMissingOffsetCount(); count > 0 && len(records) > 0 {
+			gaps = append(gaps, fmt.Sprintf("%d to %d", records[0].Offset-count, records[0].Offset-1))
+		}
 		for _, stored := range records {
 			_ = encoder.Encode(newRecordJSON(convertStoredRecord(stored))) // Flush returns the first error.
 			from = stored.Offset + 1
 		}
 		err = errors.Join(err, output.Flush())
-		if err != nil || len(records) == 0 {
-			return err
+		if err == nil && len(records) > 0 {
+			continue
 		}
+		if len(gaps) > 0 {
+			err = errors.Join(fmt.Errorf("the archive lacks offsets %s", strings.Join(gaps, ", ")), err)
+		}
+		return err
 	}
 }
 

@@ -75,7 +75,11 @@ func ReadArchivePage(directory *archive.Directory, request *weirv1.ReadArchiveRe
 		}
 		records, err = directory.ReadUnverifiedRecords(request.Id, request.From)
 	}
-	return &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors}, err
+	if err != nil {
+		return nil, err
+	}
+	missingCount, err := directory.CountMissingOffsets(request.Id, request.From)
+	return &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors, MissingOffsetCount: missingCount}, err
 }
 
 // DeleteArchive removes the records of an archive on the named node.

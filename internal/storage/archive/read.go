@@ -64,6 +64,26 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 	return records, err
 }
 
+// CountMissingOffsets returns the number of offsets that a read of the archive id from offset from skips in a gap.
+// The archive's end is no gap, because a damaged last frame cannot be distinguished from a torn one.
+func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) {
+	manifest, err := d.findManifest(id)
+	gapEnd := manifest.findOffset(from)
+	if err != nil || gapEnd == math.MaxUint64 {
+		return 0, cmp.Or(err, manifest.Err)
+	}
+	firstOffset, _ := manifest.ComputeOffsets()
+	gapStart := max(from, manifest.SharedOffset)
+	for generation, extent := range manifest.Extents {
+		if extent.End.Offset <= gapEnd {
+			gapStart = max(gapStart, extent.End.Offset)
+		} else if generation < store.FirstRunGeneration && gapEnd == firstOffset && extent.Start.Offset == firstOffset {
+			return 0, nil // Retention has removed the earlier offsets.
+		}
+	}
+	return gapEnd - gapStart, nil
+}
+
 // findOffset returns the archive's first offset that is at least from, or math.MaxUint64.
 func (m *Manifest) findOffset(from uint64) uint64 {
 	offset := uint64(math.MaxUint64)
