@@ -128,6 +128,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [access-3: `weir read` ignores SIGTERM while its output is slow](bug-access-3-ignored-cancellation.md)
 - [access-4: `Read` refuses the end of a page from after a recovery](bug-access-4-false-recovery-error.md)
 - [access-5: small Kafka requests with large responses exceed the memory limit](bug-access-5-kafka-listings-memory.md)
+- [archive-gaps: an export skipped missing offsets and exited with status 0](bug-archive-gaps-silent-export.md)
 - [assignments-3: an unavailable partition fails the other offsets of a commit](bug-assignments-3-unavailable-commit.md)
 - [assignments-4: SetCursor keeps refusing offsets of a recreated log](bug-assignments-4-false-cursor-refusal.md)
 - [assignments-5: a cooperative librdkafka member never reads its partitions](bug-assignments-5-abandoned-partitions.md)
@@ -179,7 +180,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [durability-1: the last intact copy in an unusable import is never used for a repair](bug-durability-1-last-copy-in-an-import.md)
 - [durability-2: the status is `healthy` after a repair has failed](bug-durability-2-status-omits-damage.md)
-- [durability-3: a catch-up overwrites the last intact copy of a record](bug-durability-3-import-overwrites-last-copy.md)
+- [durability-3: a catch-up overwrites the last intact copy of a record (open)](bug-durability-3-import-overwrites-last-copy.md)
 - [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
 - [empty-produce: KafkaJS resolves sends that were not stored](bug-empty-produce-kafkajs.md)
