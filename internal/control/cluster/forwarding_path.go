@@ -11,14 +11,18 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/internal/tunnel"
 )
+
+const relayCheckInterval = 50 * time.Millisecond
 
 var errNoRelay = errors.New("no third node is reachable to relay a tunnel")
 
@@ -60,16 +64,46 @@ func (c *Cluster) dialTunnel(ctx context.Context, address string) (net.Conn, err
 	if len(relays) == 0 {
 		return nil, errNoRelay
 	}
-	relay, err := c.Connection(relays[rand.N(len(relays))])
+	relayID := relays[rand.N(len(relays))]
+	relay, err := c.Connection(relayID)
 	if err != nil {
 		return nil, err
 	}
-	// The connection outlives ctx. The wait for the relay ends with the connect timeout of its own connection.
-	return tunnel.Open(context.WithoutCancel(ctx), weirv1.NewLogServiceClient(relay), address)
+	// The connection outlives ctx. Without the check of its relay, only the keepalive timeout would end it.
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		c.waitForLinkFailure(lifetime, relayID)
+		cancel()
+	}()
+	connection, err := tunnel.Open(lifetime, weirv1.NewLogServiceClient(relay), address)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return &tunnelConnection{Conn: connection, cancel: cancel}, nil
+}
+
+// waitForLinkFailure returns once hasLinkFailed(id) is true or ctx ends.
+func (c *Cluster) waitForLinkFailure(ctx context.Context, id ids.NodeID) {
+	for ctx.Err() == nil && !c.hasLinkFailed(id) {
+		timer.Wait(ctx, relayCheckInterval)
+	}
+}
+
+// tunnelConnection ends the check of its relay when it is closed.
+type tunnelConnection struct {
+	net.Conn
+
+	cancel context.CancelFunc
+}
+
+func (c *tunnelConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
 }
 
 // listTunnelRelays prefers the nodes that share a log with the member at address. They suspect it if it has failed, and
-// then pass no tunnel on to the catalog's leader.
+// then pass no tunnel on to the catalog's leader. Among them it prefers this node's peers, whose heartbeats it monitors.
 func (c *Cluster) listTunnelRelays(address string) []ids.NodeID {
 	state := c.Catalog()
 	var peers, others []ids.NodeID
@@ -81,9 +115,14 @@ func (c *Cluster) listTunnelRelays(address string) []ids.NodeID {
 		}
 	}
 	isUnusable := func(id ids.NodeID) bool { return id == c.NodeID() || c.hasLinkFailed(id) }
-	peers = slices.DeleteFunc(peers, isUnusable)
-	if len(peers) > 0 {
-		return peers
+	relays := slices.DeleteFunc(peers, isUnusable)
+	if len(relays) == 0 {
+		relays = slices.DeleteFunc(others, isUnusable)
 	}
-	return slices.DeleteFunc(others, isUnusable)
+	localPeers := state.ListPeers(c.NodeID())
+	monitoredRelays := slices.DeleteFunc(slices.Clone(relays), func(id ids.NodeID) bool { return !localPeers[id] })
+	if len(monitoredRelays) > 0 {
+		return monitoredRelays
+	}
+	return relays
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -152,5 +153,49 @@ func TestCatalogCallsBypassACutLinkToItsLeader(t *testing.T) {
 		_, err = replicas[1].Admin.CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{testLog}})
 		require.NoError(t, err)
 		require.NoError(t, appendThrough(t.Context(), replicas[1]))
+	})
+}
+
+// The relay is chosen at random, so each candidate is frozen in turn.
+func TestForwardingLeavesAFrozenRelay(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog)
+		leader := c.FindLeader(testLog)
+		forwarder := c.ListOthers(leader)[0]
+		setLinks(c, forwarder, leader, network.Conditions{IsDropping: true})
+		time.Sleep(time.Second)
+		require.NoError(t, setCursorThrough(t.Context(), forwarder, 0))
+		const roundCount = 10
+		for index, relay := range c.ListOthers(leader, forwarder) {
+			appends := startAppends(t.Context(), forwarder, roundCount)
+			time.Sleep(300 * time.Millisecond)
+			relay.SetFrozen(true)
+			err := appends.Wait()
+			relay.SetFrozen(false)
+			require.NoError(t, err, relay.Name)
+			time.Sleep(3 * time.Second) // The relay delivers the appends that were repeated on another path.
+			requireLogState(t, leader, (index+1)*roundCount*concurrentAppendCount, 0)
+		}
+	})
+}
+
+func TestForwardingLeavesARelayThatHasLostItsLinkToTheLeader(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog)
+		leader := c.FindLeader(testLog)
+		forwarder := c.ListOthers(leader)[0]
+		setLinks(c, forwarder, leader, network.Conditions{IsDropping: true})
+		time.Sleep(time.Second)
+		require.NoError(t, appendThrough(t.Context(), forwarder))
+		var err error
+		for _, relay := range c.ListOthers(leader, forwarder) {
+			setLinks(c, relay, leader, network.Conditions{IsHolding: true})
+			err = appendThrough(t.Context(), forwarder)
+			setLinks(c, relay, leader, network.Conditions{})
+			if err != nil {
+				break
+			}
+		}
+		knownbug.ExpectFailure(t, "relay-link", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
