@@ -91,8 +91,8 @@ func (s *State) HasKeyWindow(window time.Duration) bool {
 	return s.computeMinKeyWindow() >= roundUpToSeconds(window)
 }
 
-// planKeyExtension also plans an entry for keys that have window already. It extends nothing, but records their
-// window, which a restart or a snapshot would lose.
+// planKeyExtension plans an entry until the state records window. If the keys are known to have window already, it
+// extends nothing, and only keeps that knowledge across a restart or a snapshot.
 func (p *maintenancePlanner) planKeyExtension(window time.Duration) {
 	windowSeconds := roundUpToSeconds(window)
 	if p.KeyCount() > 0 && p.keyExtension.windowSeconds < windowSeconds {
