@@ -151,6 +151,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
 - [callers-5: the second holder of an offset continues in a recreated log (open)](bug-callers-5-shared-offset.md)
 - [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound` (open)](bug-callers-6-false-not-found.md)
+- [checkpoints-1: a recovery chooses a store with another log's first block (open)](bug-checkpoints-1-foreign-survivor.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
@@ -306,7 +307,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
 - [refused-retry: a real Kafka retry is refused as a new send (open)](bug-refused-retry-short-timeout.md)
 - [refusing-leader: a new Go client cannot reach a leader that refuses new connections](bug-refusing-leader-new-connections.md)
+- [relay-link: a node keeps a failed tunnel whose relay it does not suspect (open)](bug-relay-link-unmonitored-tunnel.md)
 - [relays-1: Sarama keeps asking a former coordinator for offsets](bug-relays-1-sarama-former-coordinator.md)
+- [relays-2: a frozen relay stops forwarded calls for 13 s](bug-relays-2-frozen-relay.md)
 - [removals-1, removals-2: the survivor of an undone recovery served its records](bug-removals-1-undone-recovery.md)
 - [removals-4: a log that is created before its restored nodes start waits for an operator (open)](bug-removals-4-creation-before-a-restore.md)
 - [removals-5: another directory of a survivor's node joined the recovered log](bug-removals-5-later-directory.md)
