@@ -15,6 +15,7 @@ import (
 )
 
 func TestInterruptedRecoveryIsRepeatableAfterARecoveryOfTheCatalog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		survivor, catalogHost := replicas[0], f.ListOthers(replicas...)[0]
@@ -39,6 +40,7 @@ func TestInterruptedRecoveryIsRepeatableAfterARecoveryOfTheCatalog(t *testing.T)
 }
 
 func TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryOfTheCatalog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
 		survivor, laterDisk := f.recoverFromEarlierCopy()
 		catalogHosts := f.ListOthers(append(f.ListOthers(f.FindReplicas(catalogLog)...), survivor)...)
@@ -54,6 +56,7 @@ func TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryOfTheCatalog(t *testin
 }
 
 func TestLaterDirectoryOfASurvivorIsArchivedInTheSameCatalogHistory(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
 		survivor, laterDisk := f.recoverFromEarlierCopy()
 		survivor.Kill()
@@ -68,6 +71,7 @@ func TestLaterDirectoryOfASurvivorIsArchivedInTheSameCatalogHistory(t *testing.T
 }
 
 func TestSoleReplicaSurvivesACatalogThatLacksItsRecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		survivor := f.createUnreplicatedLog()
 		others := f.ListOthers(survivor)

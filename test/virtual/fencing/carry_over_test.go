@@ -9,6 +9,7 @@ import (
 )
 
 func TestNodeThatJoinsAgainCarriesOverARaisedRetention(t *testing.T) {
+	t.Parallel()
 	for name, rejoinNode := range map[string]func(fixture, *virtual.Node){
 		"lost its WAL": func(f fixture, node *virtual.Node) { f.loseWALs(node) },
 		"replaced": func(_ fixture, node *virtual.Node) {
@@ -40,6 +41,7 @@ func (f fixture) loseRaisedRetention() {
 }
 
 func TestCatalogIsRecoveredAtANodeWithAPendingCarryOver(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		f.loseRaisedRetention()
 		added, former := f.AddNode(), f.Nodes[1]
@@ -55,6 +57,7 @@ func TestCatalogIsRecoveredAtANodeWithAPendingCarryOver(t *testing.T) {
 }
 
 func TestLastSharedChangeOfSettingsIsNotCarriedOver(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		f.setRetention(f.Nodes[0], 2*time.Hour)
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)

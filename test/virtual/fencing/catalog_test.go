@@ -12,6 +12,7 @@ import (
 )
 
 func TestLogsOfTheReplacedCatalogAreArchivedAndSharedLogsContinue(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog)
 		f.createLog(f.Nodes[0], "orders", 1)
@@ -35,6 +36,7 @@ func TestLogsOfTheReplacedCatalogAreArchivedAndSharedLogsContinue(t *testing.T) 
 }
 
 func TestOneOfTwoRecoveredCatalogsReplacesTheOther(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.Nodes[2].Stop()
 		for _, node := range f.Nodes[:2] {
@@ -58,6 +60,7 @@ func TestOneOfTwoRecoveredCatalogsReplacesTheOther(t *testing.T) {
 }
 
 func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		others := f.ListOthers(replicas...)
@@ -89,6 +92,7 @@ func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 }
 
 func TestNodeThatOnlyTheReplacedCatalogKnewJoinsWithItsArchives(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		added := f.AddNode()
 		f.isolateAndRecover(f.Nodes[0], catalogLog)

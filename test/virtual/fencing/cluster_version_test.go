@@ -65,6 +65,7 @@ func (f fixture) forceDeletionAtClusterVersion1() *virtual.Node {
 }
 
 func TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		holder := f.forceDeletionAtClusterVersion1()
 		f.Isolate(holder)
@@ -83,6 +84,7 @@ func TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1(t *test
 }
 
 func TestFailedArchiveIsRepeatedAtClusterVersion1(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		holder := f.forceDeletionAtClusterVersion1()
 		holder.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
@@ -100,6 +102,7 @@ func TestFailedArchiveIsRepeatedAtClusterVersion1(t *testing.T) {
 }
 
 func TestLaterRestoreOfAllCopiesAtClusterVersion2Wins(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		founders := slices.Clone(f.Nodes)
 		f.lowerClusterVersion(ids.ClusterVersion2)
@@ -129,6 +132,7 @@ func TestLaterRestoreOfAllCopiesAtClusterVersion2Wins(t *testing.T) {
 }
 
 func TestShrinkAfterARecoveryAtClusterVersion1IsNoRecovery(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		f.lowerClusterVersion(ids.ClusterVersion1)

@@ -23,6 +23,7 @@ func (f fixture) setRetention(node *virtual.Node, retention time.Duration) {
 }
 
 func TestReplicaBehindTheFirstOffsetIsNotDiverged(t *testing.T) {
+	t.Parallel()
 	for _, isErased := range []bool{false, true} {
 		t.Run(fmt.Sprint("isErased=", isErased), func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -45,6 +46,7 @@ func TestReplicaBehindTheFirstOffsetIsNotDiverged(t *testing.T) {
 }
 
 func TestDisksThatReturnAfterARecoveryAreArchived(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		nodes := f.FindReplicas(testLog)
 		nodes[2].Stop()
@@ -79,6 +81,7 @@ func TestDisksThatReturnAfterARecoveryAreArchived(t *testing.T) {
 }
 
 func TestLeaderThatMissedARaisedRetentionKeepsTheRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		f.setRetention(nodes[0], 20*time.Second)
@@ -104,6 +107,7 @@ func TestLeaderThatMissedARaisedRetentionKeepsTheRecords(t *testing.T) {
 }
 
 func TestRetentionContinuesWithoutTheCatalogAndOneReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		f.setRetention(nodes[0], 30*time.Second)
@@ -145,6 +149,7 @@ func (f fixture) moveReplicas(targets []*virtual.Node) {
 }
 
 func TestPollOfAnOutdatedCatalogDoesNotPermitATrim(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		outdated := catalogNodes[len(catalogNodes)-1]

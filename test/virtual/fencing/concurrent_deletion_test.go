@@ -14,6 +14,7 @@ import (
 )
 
 func TestConcurrentDeletionFailsNeitherStatusNorVerify(t *testing.T) {
+	t.Parallel()
 	const networkDelay, callCount = 2 * time.Millisecond, 100
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		observer := f.ListOthers(f.FindLeader(catalogLog))[0]

@@ -17,6 +17,7 @@ import (
 
 // A log of one replica has no source for a repair.
 func TestStatusReportsDamageAfterAFailedRepair(t *testing.T) {
+	t.Parallel()
 	const value = "damaged on the sole replica"
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
@@ -76,6 +77,7 @@ func (f fixture) fetchMetricSample(node *virtual.Node, name string) string {
 
 // The node with the only intact copy is down when the damage is found. No read follows its return.
 func TestFailedRepairIsRetriedWhenAnIntactReplicaReturns(t *testing.T) {
+	t.Parallel()
 	values := []string{"first damaged value", "second damaged value"}
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		for _, value := range values {

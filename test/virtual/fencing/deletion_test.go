@@ -30,6 +30,7 @@ func (f fixture) requireNoService(nodes ...*virtual.Node) {
 }
 
 func TestDeletedLogIsNotServedByAMinorityAndARestartedReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.Isolate(replicas[0])
@@ -47,6 +48,7 @@ func TestDeletedLogIsNotServedByAMinorityAndARestartedReplica(t *testing.T) {
 }
 
 func TestForcedDeletionArchivesWhatTheCutOffMajorityAcknowledges(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.Isolate(replicas[:2]...)
@@ -67,6 +69,7 @@ func TestForcedDeletionArchivesWhatTheCutOffMajorityAcknowledges(t *testing.T) {
 }
 
 func TestForcedDeletionArchivesAMajorityThatReturnsBeforeItsProbe(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.Isolate(replicas[:2]...)
@@ -80,6 +83,7 @@ func TestForcedDeletionArchivesAMajorityThatReturnsBeforeItsProbe(t *testing.T) 
 }
 
 func TestDeletionDuringAMoveNeedsEveryReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(1)), Confirm: true}
 		_, err := f.Admin().UpdateLog(f.newContext(callTimeout), request)
@@ -102,6 +106,7 @@ func TestDeletionDuringAMoveNeedsEveryReplica(t *testing.T) {
 }
 
 func TestDelayedDeletionSparesALaterLog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		description, err := f.Admin().DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: testLog})
 		require.NoError(t, err)
@@ -115,6 +120,7 @@ func TestDelayedDeletionSparesALaterLog(t *testing.T) {
 }
 
 func TestDeletionIsAtomicUnderAPowerLossBeforeEveryWrite(t *testing.T) {
+	t.Parallel()
 	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
 		f.Nodes[0].LosePowerBeforeWrite(writeNumber)
 		deletionErr := f.tryDeletion(f.Nodes[0], false)
@@ -136,6 +142,7 @@ func TestDeletionIsAtomicUnderAPowerLossBeforeEveryWrite(t *testing.T) {
 }
 
 func TestDeletionDoesNotWaitForAMinorityWithAHungDisk(t *testing.T) {
+	t.Parallel()
 	for index := range 3 {
 		t.Run(fmt.Sprint("index=", index), func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {

@@ -55,6 +55,7 @@ func (f fixture) listNodeIDs() map[string]uint32 {
 }
 
 func TestReturningVolumeKeepsItsInheritedStore(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		f.restartWithoutFiles(holder, "/wal/")
@@ -70,6 +71,7 @@ func TestReturningVolumeKeepsItsInheritedStore(t *testing.T) {
 }
 
 func TestNodeWithAnInheritedOnlyCopyIsNotDecommissioned(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		f.restartWithoutFiles(holder, "/wal/")
@@ -80,6 +82,7 @@ func TestNodeWithAnInheritedOnlyCopyIsNotDecommissioned(t *testing.T) {
 }
 
 func TestDecommissioningWaitsForAnOnlyCopyThatIsInheritedMeanwhile(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		other := f.ListOthers(holder)[0]
@@ -103,6 +106,7 @@ func (f fixture) forceDeletion(log string) {
 }
 
 func TestInheritedStoreOfAForceDeletedLogIsArchived(t *testing.T) {
+	t.Parallel()
 	for _, isDeletedFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("isDeletedFirst=", isDeletedFirst), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
@@ -126,6 +130,7 @@ func TestInheritedStoreOfAForceDeletedLogIsArchived(t *testing.T) {
 }
 
 func TestLogOfAReplacedHistoryIsArchivedDespiteLostFiles(t *testing.T) {
+	t.Parallel()
 	for name, pathPart := range map[string]string{"catalog": "/catalog", "WAL": "/wal/"} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -150,6 +155,7 @@ func TestLogOfAReplacedHistoryIsArchivedDespiteLostFiles(t *testing.T) {
 }
 
 func TestInterruptedForcedDeletionFinishesAndArchives(t *testing.T) {
+	t.Parallel()
 	for _, returnsEarly := range []bool{false, true} {
 		t.Run(fmt.Sprint("returnsEarly=", returnsEarly), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
@@ -180,6 +186,7 @@ func TestInterruptedForcedDeletionFinishesAndArchives(t *testing.T) {
 }
 
 func TestLastReplicaIsRepairedBeforeTheOthersAreDeleted(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		const valueBytes = 512 << 10
 		for range 18 {
@@ -208,6 +215,7 @@ func TestLastReplicaIsRepairedBeforeTheOthersAreDeleted(t *testing.T) {
 }
 
 func TestDeletionIsDurableWhileTheCatalogCannotBeSaved(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		for _, node := range replicas {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestDryRunOutlastsAPowerLoss(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		lagging := replicas[2]
@@ -35,6 +36,7 @@ func TestDryRunOutlastsAPowerLoss(t *testing.T) {
 }
 
 func TestRecoveryFromAChosenNodeRefusesDamageThatFollowsItsDryRun(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder, segmentPath := f.createInheritedStore()
 		preview := &weirv1.RecoverLogRequest{Log: unreplicatedLog, FromNode: holder.Name}
@@ -50,6 +52,7 @@ func TestRecoveryFromAChosenNodeRefusesDamageThatFollowsItsDryRun(t *testing.T) 
 }
 
 func TestDryRunNeedsNoFreeSpace(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(_ *testing.T, f fixture) {
 		holder, _ := f.createInheritedStore()
 		f.setFaults(holder, &weirv1.Faults{DiskFull: new(true)})

@@ -39,6 +39,7 @@ func (f fixture) damageStoresBeforeCheckpoint() (inheritor *virtual.Node, segmen
 }
 
 func TestCatchUpByEntriesRewritesTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		inheritor, _ := f.damageStoresBeforeCheckpoint()
 		f.loseWALs(inheritor)
@@ -49,6 +50,7 @@ func TestCatchUpByEntriesRewritesTheOnlyIntactCopy(t *testing.T) {
 // The padding of the follower's first flush overwrites the start of the intact frame. A partition begins at the index
 // write of that flush, and lasts until the leader has compacted its log.
 func TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		inheritor, segmentPath := f.damageStoresBeforeCheckpoint()
 		isolateOnce := sync.OnceFunc(func() { f.Isolate(inheritor) })

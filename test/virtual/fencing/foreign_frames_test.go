@@ -61,6 +61,7 @@ func (f fixture) requireUnverifiedFrame(archive *weirv1.Archive, expectedValues 
 }
 
 func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.tearRecordWithAFrame()
 		preview, err := replicas[2].Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog})
@@ -71,6 +72,7 @@ func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
 }
 
 func TestArchiveDoesNotExportAFrameInsideATornRecord(t *testing.T) {
+	t.Parallel()
 	for survivorIndex, expectedValues := range map[int][]string{0: nil, 2: {"linked"}} {
 		t.Run(fmt.Sprintf("survivorIndex=%d", survivorIndex), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestFormerMajorityAcknowledgesNothingAfterARecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.Isolate(replicas[:2]...)
@@ -28,6 +29,7 @@ func TestFormerMajorityAcknowledgesNothingAfterARecovery(t *testing.T) {
 }
 
 func TestFormerMajorityStopsOnceThePeerPortHasHealed(t *testing.T) {
+	t.Parallel()
 	for _, logs := range [][]string{{testLog}, {catalogLog, testLog}} {
 		t.Run(fmt.Sprint(logs), func(t *testing.T) {
 			// Of three nodes, the former majority has the catalog's majority too.
@@ -49,6 +51,7 @@ func TestFormerMajorityStopsOnceThePeerPortHasHealed(t *testing.T) {
 }
 
 func TestRecoveryKeepsTheRecordsOfAMajorityThatReturnsDuringItsCommit(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		f.Isolate(replicas[:2]...)

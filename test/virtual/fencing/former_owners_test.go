@@ -11,6 +11,7 @@ import (
 )
 
 func TestCutOffLeaderDoesNotServeAfterItsRemoval(t *testing.T) {
+	t.Parallel()
 	for name, removeLeader := range map[string]func(f fixture, replicas []*virtual.Node) error{
 		"move": func(f fixture, replicas []*virtual.Node) error {
 			destination := f.ListOthers(replicas...)[0]
@@ -50,6 +51,7 @@ func TestCutOffLeaderDoesNotServeAfterItsRemoval(t *testing.T) {
 }
 
 func TestSettingsChangeFailsWhileAMajorityOfTheLogCannotLearnOfIt(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		setRetention := func(age time.Duration) error {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestIdleLogExpiresAcrossLeaderChanges(t *testing.T) {
+	t.Parallel()
 	const idleLog, age = "idle", 20 * time.Second
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(3, idleLog)

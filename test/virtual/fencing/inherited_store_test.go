@@ -29,6 +29,7 @@ func (f fixture) fillSegment() {
 }
 
 func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		time.Sleep(checkpointTime)
@@ -78,6 +79,7 @@ func (f fixture) previewAfterDamage(fileOffsets ...int64) uint64 {
 }
 
 func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		require.EqualValues(t, 2, f.previewAfterDamage(20))
 		require.ErrorContains(t, f.tryRecovery(f.Nodes[0], unreplicatedLog), "--from")
@@ -85,6 +87,7 @@ func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
 }
 
 func TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		require.EqualValues(t, 2, f.previewAfterDamage(4, 20, 44))
 		require.ErrorContains(t, f.tryRecovery(f.Nodes[0], unreplicatedLog), "--from")
@@ -118,6 +121,7 @@ func createLargeValues() (values []string) {
 }
 
 func TestRecoveryArchivesTheRecordsAfterDestroyedFrames(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		values := createLargeValues()
@@ -147,6 +151,7 @@ func TestRecoveryArchivesTheRecordsAfterDestroyedFrames(t *testing.T) {
 }
 
 func TestRecoveryRepairsDestroyedFramesOfAnInheritedStore(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		values := createLargeValues()[:2] // More would be indexed.
@@ -169,6 +174,7 @@ func TestRecoveryRepairsDestroyedFramesOfAnInheritedStore(t *testing.T) {
 }
 
 func TestArchiveOfAnInheritedStoreHasTheRecordsAfterDestroyedFrames(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		time.Sleep(checkpointTime)
@@ -200,6 +206,7 @@ func TestArchiveOfAnInheritedStoreHasTheRecordsAfterDestroyedFrames(t *testing.T
 }
 
 func TestLaterStoreOfARecoveredLogStaysOutOfItsArchive(t *testing.T) {
+	t.Parallel()
 	const repairAfter = 20 * time.Second
 	options := virtual.Options{NodeCount: 5, Configure: func(node *config.Node) { node.RepairAfter = repairAfter }}
 	runFixture(t, options, func(t *testing.T, f fixture) {
@@ -245,6 +252,7 @@ func (f fixture) findSegmentValue(node *virtual.Node, value string) (path string
 }
 
 func TestIncompleteInheritedStoreStaysWhileItHasTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
 	const value = "in the second segment"
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.fillSegment()

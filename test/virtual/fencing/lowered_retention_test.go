@@ -46,6 +46,7 @@ func (f fixture) trySetRetention(retention time.Duration) error {
 }
 
 func TestLoweredRetentionFreesAFullDisk(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		f.setDisksFull(true)
@@ -56,6 +57,7 @@ func TestLoweredRetentionFreesAFullDisk(t *testing.T) {
 }
 
 func TestRevertedRetentionRemovesNothingOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		const retention = 5 * time.Minute
 		f.appendLargeValue(t)
@@ -70,6 +72,7 @@ func TestRevertedRetentionRemovesNothingOnAFullDisk(t *testing.T) {
 }
 
 func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		f.appendWithoutKey(strings.Repeat("y", largeValueBytes/10))
@@ -85,6 +88,7 @@ func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
 }
 
 func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		limitApply := func(bytesPerSecond uint64) {
@@ -109,6 +113,7 @@ func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
 }
 
 func TestLoweredRetentionFreesTheFullDiskOfALaggingFollower(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		f.setFaults(f.ListOthers(f.FindLeader(testLog))[1], &weirv1.Faults{DiskFull: new(true)})

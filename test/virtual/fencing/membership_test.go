@@ -11,6 +11,7 @@ import (
 )
 
 func TestShrinkAfterARecoveryIsNoRecovery(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		survivor := f.Nodes[2]
@@ -27,6 +28,7 @@ func TestShrinkAfterARecoveryIsNoRecovery(t *testing.T) {
 }
 
 func TestRecoveryOfARestoredSurvivorIsRecordedAgain(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 2}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		voter := f.FindLeader(catalogLog)
@@ -41,6 +43,7 @@ func TestRecoveryOfARestoredSurvivorIsRecordedAgain(t *testing.T) {
 }
 
 func TestNodeLearnsTheNewAddressOfTheCatalogsOnlyVoter(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 2}, func(t *testing.T, c *virtual.Cluster) {
 		voter := c.FindLeader(catalogLog)
 		voter.Stop()

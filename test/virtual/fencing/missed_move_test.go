@@ -25,6 +25,7 @@ func (f fixture) refuseCalls(nodes, peers []*virtual.Node) {
 }
 
 func TestLeaderThatMissedAMoveAndARaisedRetentionKeepsTheRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		outdated, removed, current, added := nodes[0], nodes[1], nodes[2], catalogNodes[0]

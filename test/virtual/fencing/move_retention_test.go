@@ -13,6 +13,7 @@ import (
 )
 
 func TestLeaderThatCannotSaveAFinishedMoveTrims(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4, Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		leader, replicas := f.FindLeader(testLog), f.FindReplicas(testLog)
@@ -31,6 +32,7 @@ func TestLeaderThatCannotSaveAFinishedMoveTrims(t *testing.T) {
 }
 
 func TestSoleReplicaWithDamagedExpiredRecordsMoves(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		f.appendRepeatedly(unreplicatedLog, 10*keptValueCount, smallValueBytes)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestDecommissionedNodeLeavesItsNameToANewMachine(t *testing.T) {
+	t.Parallel()
 	for _, losesWAL := range []bool{false, true} {
 		t.Run(fmt.Sprint("losesWAL=", losesWAL), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {

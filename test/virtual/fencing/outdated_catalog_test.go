@@ -23,6 +23,7 @@ func assertUnavailable[Request, Response any](
 }
 
 func TestIsolatedNodeReportsNothingAsAbsent(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		isolated := f.Nodes[2]
 		added := f.AddNode()
@@ -48,6 +49,7 @@ func TestIsolatedNodeReportsNothingAsAbsent(t *testing.T) {
 }
 
 func TestCreationIfAbsentDoesNotAcceptADeletedLog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		isolated := f.Nodes[2]
 		f.Isolate(isolated)
@@ -58,6 +60,7 @@ func TestCreationIfAbsentDoesNotAcceptADeletedLog(t *testing.T) {
 }
 
 func TestAvailableLogIsFoundWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		f.Isolate(catalogNodes...)
@@ -72,6 +75,7 @@ func TestAvailableLogIsFoundWithoutTheCatalog(t *testing.T) {
 }
 
 func TestTransferToALeaderWithoutAMajorityFails(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, _ := f.separateLogFromCatalog()
 		replicas := f.FindReplicas(testLog)
@@ -83,6 +87,7 @@ func TestTransferToALeaderWithoutAMajorityFails(t *testing.T) {
 }
 
 func TestDecommissioningWaitsForTheArchivesOfAnUnreachableNode(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		observer := f.ListOthers(holder)[0]

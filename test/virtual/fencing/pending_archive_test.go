@@ -12,6 +12,7 @@ import (
 )
 
 func TestDecommissioningWaitsForAPendingArchive(t *testing.T) {
+	t.Parallel()
 	for _, isInherited := range []bool{false, true} {
 		t.Run(fmt.Sprint("isInherited=", isInherited), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 4, Configure: enableFaults}, func(t *testing.T, f fixture) {
@@ -44,6 +45,7 @@ func TestDecommissioningWaitsForAPendingArchive(t *testing.T) {
 }
 
 func TestNeedlessForceIsRefusedOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.setFaults(f.Nodes[1], &weirv1.Faults{DiskFull: new(true)})
 		time.Sleep(healTime)

@@ -41,6 +41,7 @@ func (f fixture) requireExtendedKey() {
 }
 
 func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
 		require.NoError(t, f.tryRaiseWindow(f.Nodes[0]))
 		// The first start replays the extension, and the second finds it in a checkpoint.
@@ -54,6 +55,7 @@ func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
 }
 
 func TestRepeatedRaiseExtendsKeysAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.lowerClusterVersion(ids.ClusterVersion2)
@@ -79,6 +81,7 @@ func (f fixture) trySetDefaultWindow(node *virtual.Node) error {
 }
 
 func TestUnchangedWindowExtendsNoKey(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
 		time.Sleep(replica.DefaultKeyWindow * 3 / 4)
 		f.appendValues(f.FindLeader(testLog), testLog, "later")
@@ -90,6 +93,7 @@ func TestUnchangedWindowExtendsNoKey(t *testing.T) {
 }
 
 func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.lowerClusterVersion(ids.ClusterVersion2)

@@ -44,6 +44,7 @@ func (f fixture) requireNextValues(reader *client.Reader, expected ...string) {
 }
 
 func TestConsumersOfTheFormerHistoryLearnOfTheRecoveryAfterTheLogHasGrown(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 		f.restrictHost("consumer", f.Nodes[1:]...)
@@ -85,6 +86,7 @@ func TestConsumersOfTheFormerHistoryLearnOfTheRecoveryAfterTheLogHasGrown(t *tes
 }
 
 func TestFormerMajorityRefusesAClientThatHasSeenTheRecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 		f.restrictHost("application", f.Nodes[0])
@@ -103,6 +105,7 @@ func TestFormerMajorityRefusesAClientThatHasSeenTheRecovery(t *testing.T) {
 }
 
 func TestReaderLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		consumers := map[string]*client.Client{}
 		for _, node := range f.Nodes[:2] {
@@ -129,6 +132,7 @@ func TestReaderLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 }
 
 func TestSecondReaderDoesNotHideTheRecoveryFromSetCursor(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 		f.restrictHost("consumer", f.Nodes[1:]...)

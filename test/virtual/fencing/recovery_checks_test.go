@@ -14,6 +14,7 @@ import (
 )
 
 func TestRecoveryRepairsAnInheritedStore(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		time.Sleep(checkpointTime)
@@ -43,6 +44,7 @@ func TestRecoveryRepairsAnInheritedStore(t *testing.T) {
 }
 
 func TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 100_000
 	for name, testCase := range map[string]struct {
 		recordCount   int
@@ -84,6 +86,7 @@ func TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment(t *testing.T
 }
 
 func TestRecoveryRepairsTheLastSegmentOfAnInheritedStore(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		expected := []string{"shared", strings.Repeat("x", 100_000), "last"}
@@ -108,6 +111,7 @@ func TestRecoveryRepairsTheLastSegmentOfAnInheritedStore(t *testing.T) {
 }
 
 func TestRecoveryRepairsFromANodeThatSharesNoLog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		intact, inheritor := f.Nodes[0], f.Nodes[1]
 		expected := []string{"shared", strings.Repeat("x", 100_000), "last"}
@@ -136,6 +140,7 @@ func TestRecoveryRepairsFromANodeThatSharesNoLog(t *testing.T) {
 }
 
 func TestRecoveryRefusesToOmitANodeThatItsDryRunReached(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		f.CreateLogs(5, "wide")
 		f.appendValues(f.Nodes[0], "wide", "shared")
@@ -160,6 +165,7 @@ func TestRecoveryRefusesToOmitANodeThatItsDryRunReached(t *testing.T) {
 }
 
 func TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.Nodes[1].Stop()
 		f.Nodes[2].Stop()
@@ -174,6 +180,7 @@ func TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits(t *testing.T) {
 }
 
 func TestRecoveryRefusesAMajorityThatReturnsDuringAConnectionBackoff(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		replicas[0].Stop()
@@ -188,6 +195,7 @@ func TestRecoveryRefusesAMajorityThatReturnsDuringAConnectionBackoff(t *testing.
 }
 
 func TestRecoveryKeepsTheCursorsOfASurvivorThatReceivesASnapshot(t *testing.T) {
+	t.Parallel()
 	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
 	runFixture(t, options, func(t *testing.T, f fixture) {
 		survivor := f.Nodes[0]
@@ -217,6 +225,7 @@ func TestRecoveryKeepsTheCursorsOfASurvivorThatReceivesASnapshot(t *testing.T) {
 }
 
 func TestRecoveryStartsASoleReplicaWithUnreadableKeys(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(1, "single")
 		holder := f.FindLeader("single")

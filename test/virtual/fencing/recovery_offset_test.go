@@ -26,6 +26,7 @@ func (f fixture) requireRecoveryOffset(node *virtual.Node, request *weirv1.Recov
 }
 
 func TestRestoredSoleReplicaReportsTheEndOfItsCopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(1, unreplicatedLog)
 		holder := f.FindLeader(unreplicatedLog)
@@ -44,6 +45,7 @@ func TestRestoredSoleReplicaReportsTheEndOfItsCopy(t *testing.T) {
 }
 
 func TestRecoveryOfALongerCopyReportsTheOffsetsThatAnEarlierRecoveryReused(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		shorter := f.backUpNodes(backupSet{}, holder)
@@ -71,6 +73,7 @@ func TestRecoveryOfALongerCopyReportsTheOffsetsThatAnEarlierRecoveryReused(t *te
 }
 
 func TestRecoveryRefusesToLoseMoreThanItsDryRunReported(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		lagging := replicas[2]
@@ -110,6 +113,7 @@ func (f fixture) createInheritedStore() (holder *virtual.Node, segmentPath strin
 }
 
 func TestRecoveryRefusesAStoreThatShrinksDuringItsCommit(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder, segmentPath := f.createInheritedStore()
 		truncateStore := sync.OnceFunc(func() { assert.NoError(t, vfs.WriteFile(holder.Disk.Files(), segmentPath, nil)) })
@@ -127,6 +131,7 @@ func TestRecoveryRefusesAStoreThatShrinksDuringItsCommit(t *testing.T) {
 }
 
 func TestRecoveryRefusesAStoreThatShrinksBeforeItsCommit(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder, segmentPath := f.createInheritedStore()
 		killNodes(f.ListOthers(holder)...)
@@ -142,6 +147,7 @@ func TestRecoveryRefusesAStoreThatShrinksBeforeItsCommit(t *testing.T) {
 }
 
 func TestDryRunFromAChosenNodeReportsItsDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder, segmentPath := f.createInheritedStore()
 		require.NoError(t, holder.Disk.FlipBit(segmentPath, 50_000))

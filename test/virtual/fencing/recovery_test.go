@@ -27,6 +27,7 @@ func (f fixture) splitHistories() {
 var formerValues = []string{"former, stored", "former, in the WAL"}
 
 func TestFormerMajorityStopsAndArchivesItsRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.splitHistories()
 		f.healPartition()
@@ -42,6 +43,7 @@ func TestFormerMajorityStopsAndArchivesItsRecords(t *testing.T) {
 }
 
 func TestDeletionOfARecoveredLogKeepsTheRecordsOfItsFormerMajority(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 		require.NoError(t, f.tryDeletion(f.Nodes[0], false))
@@ -52,6 +54,7 @@ func TestDeletionOfARecoveredLogKeepsTheRecordsOfItsFormerMajority(t *testing.T)
 }
 
 func TestArchiveSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
+	t.Parallel()
 	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
 		f.splitHistories()
 		f.Nodes[1].LosePowerBeforeWrite(writeNumber)
@@ -66,6 +69,7 @@ func TestArchiveSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
 }
 
 func TestRecoveryCanBeRepeatedAfterAPowerLossBeforeEveryWrite(t *testing.T) {
+	t.Parallel()
 	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
 		survivor := f.Nodes[0]
 		f.isolateAndRecover(survivor)
@@ -90,6 +94,7 @@ func TestRecoveryCanBeRepeatedAfterAPowerLossBeforeEveryWrite(t *testing.T) {
 }
 
 func TestRecoveryFromAChosenNodeArchivesTheLongerHistory(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		f.CreateLogs(5, "wide")
 		f.appendValues(f.Nodes[0], "wide", "shared")
@@ -121,6 +126,7 @@ func TestRecoveryFromAChosenNodeArchivesTheLongerHistory(t *testing.T) {
 }
 
 func TestReplicaStopsAndKeepsItsRecordsWhileAFullDiskPreventsItsArchive(t *testing.T) {
+	t.Parallel()
 	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
 	runFixture(t, options, func(t *testing.T, f fixture) {
 		f.splitHistories()
@@ -158,6 +164,7 @@ func (f fixture) loseWALs(nodes ...*virtual.Node) {
 }
 
 func TestRecoveryCountsTheEntriesThatAReplicaHasNotStored(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.appendValues(replicas[0], testLog, "stored")
@@ -177,6 +184,7 @@ func TestRecoveryCountsTheEntriesThatAReplicaHasNotStored(t *testing.T) {
 }
 
 func TestStoresThatARecoveryDoesNotChooseAreArchived(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		replicas[2].Stop()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSurvivorOfAReplacedRecoveryArchivesItsReusedOffsets(t *testing.T) {
+	t.Parallel()
 	for _, losesWAL := range []bool{false, true} {
 		t.Run(fmt.Sprint("losesWAL=", losesWAL), func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -49,6 +50,7 @@ func TestSurvivorOfAReplacedRecoveryArchivesItsReusedOffsets(t *testing.T) {
 }
 
 func TestDiskFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
+	t.Parallel()
 	for name, index := range map[string]int{"survivor": 0, "replacement": 2} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -81,6 +83,7 @@ func TestDiskFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
 }
 
 func TestRestoreArchivesACopyWhoseDroppingRecoveryHasLostItsSurvivor(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		survivor, dropped := replicas[0], replicas[1:]
@@ -97,6 +100,7 @@ func TestRestoreArchivesACopyWhoseDroppingRecoveryHasLostItsSurvivor(t *testing.
 }
 
 func TestSurvivorOfAnUndoneRecoveryIsArchived(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		survivor := f.Nodes[2]
 		f.isolateAndRecover(survivor, catalogLog, testLog)
@@ -115,6 +119,7 @@ func TestSurvivorOfAnUndoneRecoveryIsArchived(t *testing.T) {
 }
 
 func TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
@@ -139,6 +144,7 @@ func TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
 }
 
 func TestLaterDirectoryOfARestoredSurvivorIsArchived(t *testing.T) {
+	t.Parallel()
 	for _, isCopy := range []bool{false, true} {
 		t.Run(fmt.Sprint("isCopy=", isCopy), func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -179,6 +185,7 @@ func TestLaterDirectoryOfARestoredSurvivorIsArchived(t *testing.T) {
 }
 
 func TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		survivor, catalogHost := replicas[0], f.ListOthers(replicas...)[0]
@@ -202,6 +209,7 @@ func TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived(t *testing.T) {
 }
 
 func TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		current := f.ListOthers(replicas...)[0]
@@ -219,6 +227,7 @@ func TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy(t *testing.T) {
 }
 
 func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		survivor := f.Nodes[2]
 		f.isolateAndRecover(survivor, catalogLog, testLog)

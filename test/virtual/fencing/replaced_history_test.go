@@ -21,6 +21,7 @@ func (f fixture) requireRetention(expected time.Duration) {
 }
 
 func TestRevocationOfTheReplacedCatalogStays(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{IsSecure: true}, func(t *testing.T, f fixture) {
 		request := &weirv1.CreateTokenRequest{Name: "former", Grants: []*weirv1.Grant{{Right: weirv1.Right_RIGHT_READ}}}
 		token, err := f.Admin().CreateToken(f.newContext(callTimeout), request)
@@ -44,6 +45,7 @@ func TestRevocationOfTheReplacedCatalogStays(t *testing.T) {
 }
 
 func TestRaisedRetentionOfTheReplacedCatalogStays(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		time.Sleep(130 * time.Second) // The first record's idempotency key expires.
 		f.setRetention(f.Nodes[0], 30*time.Second)
@@ -60,6 +62,7 @@ func TestRaisedRetentionOfTheReplacedCatalogStays(t *testing.T) {
 }
 
 func TestNodeThatMissedACatalogRecoveryDoesNotRaiseRetention(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.setRetention(f.Nodes[0], 2*time.Hour)
 		f.createLog(f.Nodes[0], "orders", 3)
@@ -82,6 +85,7 @@ func (f fixture) refuseCallsTo(survivor *virtual.Node) {
 }
 
 func TestRevokedTokenIsRefusedBeforeItsCarryOver(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{IsSecure: true}, func(t *testing.T, f fixture) {
 		former, survivor := f.Nodes[0], f.Nodes[2]
 		request := &weirv1.CreateTokenRequest{Name: "leaked", Grants: []*weirv1.Grant{{Right: weirv1.Right_RIGHT_READ}}}
@@ -97,6 +101,7 @@ func TestRevokedTokenIsRefusedBeforeItsCarryOver(t *testing.T) {
 }
 
 func TestLeaderDoesNotTrimBeforeARaisedRetentionIsCarriedOver(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		former, survivor := f.Nodes[0], f.Nodes[2]
 		f.setRetention(former, time.Minute)
@@ -115,6 +120,7 @@ func TestLeaderDoesNotTrimBeforeARaisedRetentionIsCarriedOver(t *testing.T) {
 }
 
 func TestNodeWithAPendingCarryOverRestartsItsReplicas(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		former, survivor := f.Nodes[0], f.Nodes[2]
 		f.setRetention(former, time.Minute)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestRestoreKeepsTheWALIfOneLogHasGainedVoters(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		require.NoError(t, f.Client.SetCursor(f.newContext(callTimeout), unreplicatedLog, "ledger", 1))
@@ -50,6 +51,7 @@ func (f fixture) moveSoleReplica(log string, target *virtual.Node) {
 }
 
 func TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		// The catalog keeps its majority, so it needs no recovery.
 		voters := f.FindReplicas(catalogLog)
@@ -64,6 +66,7 @@ func TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies(t *testing.T) {
 }
 
 func TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
 		others := f.ListOthers(f.FindReplicas(testLog)...)
 		backups := f.backUpNodes(backupSet{}, f.ListOthers(others[0])...)
@@ -78,6 +81,7 @@ func TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies(t *testing.T) 
 }
 
 func TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies(t *testing.T) {
+	t.Parallel()
 	for _, areTargetsRestored := range []bool{true, false} {
 		t.Run(fmt.Sprint("areTargetsRestored=", areTargetsRestored), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 11}, func(t *testing.T, f fixture) {
@@ -106,6 +110,7 @@ func TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies(t *testing.T) {
 }
 
 func TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.Nodes[0]
 		backups := f.backUpNodes(backupSet{}, holder)
@@ -121,6 +126,7 @@ func TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica(t *testing.T) {
 }
 
 func TestRestoreArchivesNoReplicaOfAnIntactLogThatMovedBack(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		holder := replicas[0]
@@ -136,6 +142,7 @@ func TestRestoreArchivesNoReplicaOfAnIntactLogThatMovedBack(t *testing.T) {
 }
 
 func TestRestoredReplicaOfAShrunkLogWaitsForAnOperator(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
 		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(1)), Confirm: true}
@@ -154,6 +161,7 @@ func TestRestoredReplicaOfAShrunkLogWaitsForAnOperator(t *testing.T) {
 }
 
 func TestRecoveredLogSurvivesARestartWhileAnotherWaits(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(3, "waiting")
 		f.restoreNodes(f.backUpNodes(backupSet{}, f.Nodes...), f.Nodes...)
@@ -188,6 +196,7 @@ func (f fixture) moveSoleReplicaAfterBackups() (source, target *virtual.Node, ba
 }
 
 func TestRestoreArchivesAMovedReplicaOfARemovedNode(t *testing.T) {
+	t.Parallel()
 	for name, removeNode := range map[string]func(fixture, *virtual.Node){
 		"decommissioned": func(f fixture, node *virtual.Node) { require.NoError(f.t, f.tryDecommissioning(node)) },
 		"replaced":       func(f fixture, node *virtual.Node) { f.restartWithoutFiles(node, "/") },
@@ -209,6 +218,7 @@ func TestRestoreArchivesAMovedReplicaOfARemovedNode(t *testing.T) {
 }
 
 func TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isTargetRestored, isSourceLate bool }{
 		"intact target":             {},
 		"restored target":           {isTargetRestored: true},
@@ -245,6 +255,7 @@ func TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact(t *testing.T) {
 }
 
 func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.restoreNodes(f.backUpNodes(backupSet{}, f.Nodes...), f.Nodes...)
 		f.recoverLogs(f.Nodes[0], catalogLog)
@@ -254,6 +265,7 @@ func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
 }
 
 func TestLogThatIsCreatedBeforeRestoredNodesStartIsAvailable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
 		killNodes(f.Nodes...)
@@ -269,6 +281,7 @@ func TestLogThatIsCreatedBeforeRestoredNodesStartIsAvailable(t *testing.T) {
 }
 
 func TestCreationIsRefusedWhileRestoredNodesAreStarting(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
 		killNodes(f.Nodes...)
@@ -296,6 +309,7 @@ func TestCreationIsRefusedWhileRestoredNodesAreStarting(t *testing.T) {
 }
 
 func TestRecoveredLogSurvivesAnImmediateRestart(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		f.restoreNodes(f.backUpNodes(backupSet{}, holder), holder)

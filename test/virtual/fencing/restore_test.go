@@ -71,6 +71,7 @@ func (f fixture) requireRefusedOffset(offset uint64, generation uint32) {
 }
 
 func TestLostNodesReturnToARestoredAndRecoveredSurvivor(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		survivor := f.Nodes[0]
 		backups := f.backUpNodes(backupSet{}, survivor)
@@ -90,6 +91,7 @@ func TestLostNodesReturnToARestoredAndRecoveredSurvivor(t *testing.T) {
 }
 
 func TestStaggeredBackupsKeepRecordsAndCursors(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		require.NoError(t, f.Client.SetCursor(f.newContext(callTimeout), testLog, "ledger", 1))
 		f.CreateLogs(3, "busy")
@@ -114,6 +116,7 @@ func TestStaggeredBackupsKeepRecordsAndCursors(t *testing.T) {
 }
 
 func TestRestoredNodesDoNotForkALogThatHasMoved(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		founders := slices.Clone(f.Nodes)
 		backups := f.backUpNodes(backupSet{}, founders...)
@@ -138,6 +141,7 @@ func TestRestoredNodesDoNotForkALogThatHasMoved(t *testing.T) {
 }
 
 func TestRestoredMajorityWaitsAndConsumersLearnOfItsRecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
 		f.Nodes[2].Kill()
@@ -155,6 +159,7 @@ func TestRestoredMajorityWaitsAndConsumersLearnOfItsRecovery(t *testing.T) {
 
 // The other nodes have witnessed the lost writes, which is the only evidence.
 func TestWitnessedRollbackKeepsTheNodeID(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		replicas := f.describeLog(testLog).Replicas
 		node := f.FindReplicas(testLog)[1]
@@ -174,6 +179,7 @@ func TestWitnessedRollbackKeepsTheNodeID(t *testing.T) {
 }
 
 func TestTwoRecoveriesOfOneCopyShareNoLogIDOrGeneration(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		node := c.Nodes[0]
@@ -197,6 +203,7 @@ func TestTwoRecoveriesOfOneCopyShareNoLogIDOrGeneration(t *testing.T) {
 }
 
 func TestCatalogIsRecoveredAfterItsOnlyVoterLostItsWAL(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			virtual.Run(t, virtual.Options{NodeCount: nodeCount}, func(t *testing.T, c *virtual.Cluster) {
@@ -218,6 +225,7 @@ func TestCatalogIsRecoveredAfterItsOnlyVoterLostItsWAL(t *testing.T) {
 }
 
 func TestCatalogIsRecoveredOnANodeWithoutAReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		voters := f.FindReplicas(catalogLog)
 		survivor := f.ListOthers(voters...)[0]
@@ -237,6 +245,7 @@ func TestCatalogIsRecoveredOnANodeWithoutAReplica(t *testing.T) {
 }
 
 func TestCatalogRecoveryOmitsNoCopySilently(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		var names []string
 		for index := range 300 {
@@ -262,6 +271,7 @@ func TestCatalogRecoveryOmitsNoCopySilently(t *testing.T) {
 }
 
 func TestLatestRecoveryReplacesAHistoryWithMoreRecoveries(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		restored, lost := f.Nodes[:2], f.Nodes[2]
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
@@ -289,6 +299,7 @@ func TestLatestRecoveryReplacesAHistoryWithMoreRecoveries(t *testing.T) {
 }
 
 func TestCatalogRecoveryEndsTheWaitOfOtherRestoredNodes(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		f.CreateLogs(1, "first", "second", "third")
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCatalogRecoveryNamesRestoredLogsAndSkipsAMissingCopy(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 2}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		voter := f.FindLeader(catalogLog)
@@ -57,6 +58,7 @@ func (f fixture) restoreWithoutWAL(damaged *virtual.Node, others ...*virtual.Nod
 }
 
 func TestRestoreOfTheCatalogsOnlyVoterReportsItsUnusableWAL(t *testing.T) {
+	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
 		voter := f.Nodes[0]
@@ -72,6 +74,7 @@ func TestRestoreOfTheCatalogsOnlyVoterReportsItsUnusableWAL(t *testing.T) {
 }
 
 func TestCatalogIsRecoveredAtARestoredNodeWithAnUnusableWAL(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(1, unreplicatedLog)
 		damaged := f.FindLeader(unreplicatedLog)

@@ -39,6 +39,7 @@ func (f fixture) requireKeptValueCount(log string) {
 }
 
 func TestLoweredSizeLimitIsNotExceededMuch(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
 		f.appendRepeatedly(testLog, 100, 100*smallValueBytes)
 		f.appendRepeatedly(testLog, 3*keptValueCount, smallValueBytes)
@@ -58,6 +59,7 @@ func TestLoweredSizeLimitIsNotExceededMuch(t *testing.T) {
 
 // The recovery estimates the size of the records from that of their frames, which is larger.
 func TestSizeLimitOfAnInheritedStoreRemovesNoRecordEarly(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
 		f.appendRepeatedly(unreplicatedLog, 5*keptValueCount, smallValueBytes)

@@ -23,6 +23,7 @@ func (f fixture) setFaults(node *virtual.Node, faults *weirv1.Faults) {
 }
 
 func TestLoweredRetentionAgeNeedsConfirmationAfterAClockStep(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.CreateLogs(3, "orders")
 		leader := f.FindLeader("orders")
@@ -41,6 +42,7 @@ func TestLoweredRetentionAgeNeedsConfirmationAfterAClockStep(t *testing.T) {
 }
 
 func TestRaisedRetentionIsNotConfirmedWhileAnEarlierTrimMayCommit(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, _ := f.separateLogFromCatalog()
 		replicas := f.FindReplicas(testLog)
@@ -61,6 +63,7 @@ func TestRaisedRetentionIsNotConfirmedWhileAnEarlierTrimMayCommit(t *testing.T) 
 }
 
 func TestLogThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		for _, node := range replicas {
@@ -75,6 +78,7 @@ func TestLogThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
 }
 
 func TestRaisedWindowIsNotConfirmedWhileAReplicaMayLeadWithTheFormerOne(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		leader := f.FindLeader(testLog)
 		setWindow := func(window time.Duration) error {
@@ -94,6 +98,7 @@ func TestRaisedWindowIsNotConfirmedWhileAReplicaMayLeadWithTheFormerOne(t *testi
 }
 
 func TestUpdateIsNotConfirmedByALaterLogOfTheSameName(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 9}, func(t *testing.T, f fixture) {
 		catalogNodes, replicas := f.separateLogFromCatalog()
 		service := catalogNodes[0].Admin

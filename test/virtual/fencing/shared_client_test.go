@@ -32,6 +32,7 @@ func (f fixture) openReaderOfValues(shared *client.Client, expected ...string) *
 }
 
 func TestEveryCursorLearnsOfTheRecovery(t *testing.T) {
+	t.Parallel()
 	for name, closesReader := range map[string]bool{"open reader": false, "closed reader": true} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
@@ -57,6 +58,7 @@ func TestEveryCursorLearnsOfTheRecovery(t *testing.T) {
 }
 
 func TestEveryHolderOfAnOffsetLearnsOfTheRecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		readRecord := func(shared *client.Client, offset uint64) error {
 			_, err := shared.Read(f.newContext(3*callTimeout), testLog, client.AtOffset(offset), 1)
@@ -76,6 +78,7 @@ func TestEveryHolderOfAnOffsetLearnsOfTheRecovery(t *testing.T) {
 }
 
 func TestPageEndFromAfterARecoveryIsNotRefused(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		shared := f.replaceReadHistory(func(shared *client.Client) {
 			_, err := shared.Read(f.newContext(3*callTimeout), testLog, client.Position{}, 1)
@@ -93,6 +96,7 @@ func TestPageEndFromAfterARecoveryIsNotRefused(t *testing.T) {
 }
 
 func TestListedCursorIsCheckedAgainstALaterRecovery(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		shared := f.replaceReadHistory(func(shared *client.Client) {
 			require.NoError(t, shared.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))

@@ -51,6 +51,7 @@ func (f fixture) hasFirstSegment(node *virtual.Node) bool {
 }
 
 func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		follower := f.startSnapshotWithoutSpace(t, true)
@@ -64,6 +65,7 @@ func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
 }
 
 func TestSnapshotKeepsTheAppliedRecordsOfALogWithoutARetention(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		require.True(t, f.hasFirstSegment(f.startSnapshotWithoutSpace(t, false)))
@@ -86,6 +88,7 @@ func (f fixture) recoverFromSnapshotReceiver(t *testing.T, failingPathParts ...s
 }
 
 func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		f.recoverFromSnapshotReceiver(t)
@@ -99,6 +102,7 @@ func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T
 }
 
 func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		const secondSegmentOffset = 70 // 69 values of 980,000 bytes fill a segment, and end between two marks.
 		time.Sleep(replica.DefaultKeyWindow + checkpointTime)
@@ -118,6 +122,7 @@ func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
 
 // The key of "shared" is live in the follower's checkpoint, so only its key file has it after the power loss.
 func TestSnapshotFreesExpiredRecordsWithLiveKeys(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		time.Sleep(checkpointTime)
 		follower := f.startSnapshotWithoutSpace(t, true)
@@ -132,6 +137,7 @@ func TestSnapshotFreesExpiredRecordsWithLiveKeys(t *testing.T) {
 
 // No snapshot could supply the key of "shared", so new replicas would otherwise wait for its window.
 func TestRecoveryFromAReplicaThatFreedRecordsWithLiveKeysExpiresThem(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		time.Sleep(checkpointTime)
 		startTime := time.Now()

@@ -30,6 +30,7 @@ func runWithRestoredFounder(t *testing.T, change, test func(fixture)) {
 }
 
 func TestRestoredSoleVoterWaitsForNodesThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	runWithRestoredFounder(t, func(f fixture) {
 		f.AddNode().Start()
 		f.AddNode().Start()
@@ -46,6 +47,7 @@ func TestRestoredSoleVoterWaitsForNodesThatItDoesNotKnow(t *testing.T) {
 }
 
 func TestOperatorAcceptsARestoredSoleVoter(t *testing.T) {
+	t.Parallel()
 	runWithRestoredFounder(t, func(f fixture) { f.appendValues(f.Nodes[0], testLog, "lost") }, func(f fixture) {
 		require.NoError(f.t, f.tryRecovery(f.Nodes[0], catalogLog))
 		f.appendValues(f.Nodes[0], testLog, "accepted")

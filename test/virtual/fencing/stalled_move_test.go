@@ -13,6 +13,7 @@ import (
 )
 
 func TestMoveToAHungDiskDoesNotBlockALaterRepair(t *testing.T) {
+	t.Parallel()
 	const repairAfter = 10 * time.Second
 	options := virtual.Options{NodeCount: 7, Configure: func(node *config.Node) { node.RepairAfter = repairAfter }}
 	runFixture(t, options, func(t *testing.T, f fixture) {

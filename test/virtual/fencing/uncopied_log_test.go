@@ -11,6 +11,7 @@ import (
 )
 
 func TestRestoreDoesNotEmptyALogThatMovedOntoCopiedNodes(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
 		sources := f.FindReplicas(testLog)
 		targets := f.ListOthers(sources...)

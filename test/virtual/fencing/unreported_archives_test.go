@@ -12,6 +12,7 @@ import (
 )
 
 func TestDecommissioningWaitsForArchivesThatTheNodeCannotReport(t *testing.T) {
+	t.Parallel()
 	const repairAfter = 2 * time.Minute
 	options := virtual.Options{NodeCount: 5, Configure: func(node *config.Node) { node.RepairAfter = repairAfter }}
 	for name, createArchive := range map[string]func(f fixture, holder *virtual.Node){

@@ -15,6 +15,7 @@ import (
 
 // One node loses its WAL and its first segment. Its second segment has the only intact copy of a record.
 func TestOnlyIntactCopyInAnUnusableImportRepairsTheOtherReplicas(t *testing.T) {
+	t.Parallel()
 	const (
 		earlierValue  = "in the first segment"
 		value         = "in the second segment"
@@ -56,6 +57,7 @@ func TestOnlyIntactCopyInAnUnusableImportRepairsTheOtherReplicas(t *testing.T) {
 
 // One node loses its WAL, and has the only intact copy of a record after a damaged frame of its last segment.
 func TestOnlyIntactCopyAfterDamageInAnInheritedStoreIsKept(t *testing.T) {
+	t.Parallel()
 	const earlierValue, value = "damaged on the inheritor", "damaged on the others"
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		for _, appended := range []string{earlierValue, value} {
@@ -81,6 +83,7 @@ func TestOnlyIntactCopyAfterDamageInAnInheritedStoreIsKept(t *testing.T) {
 
 // One node loses its WAL and the end of its first segment, so no frame leads to the only intact copy in its second.
 func TestOnlyIntactCopyAfterAGapInAnInheritedStoreIsKept(t *testing.T) {
+	t.Parallel()
 	const earlierValue, value = "in the first segment", "in the second segment"
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.appendRepeatedly(testLog, 3*keptValueCount, smallValueBytes)

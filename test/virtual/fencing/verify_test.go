@@ -13,6 +13,7 @@ import (
 
 // A log of one replica keeps the node's rollback mark in force until its recovery.
 func TestVerifiedNodeIsNotSuspectAfterACrash(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		restored := f.createUnreplicatedLog()
 		others := f.ListOthers(restored)
@@ -34,6 +35,7 @@ func TestVerifiedNodeIsNotSuspectAfterACrash(t *testing.T) {
 }
 
 func TestVerifyOfAllLogsCoversTheCatalog(t *testing.T) {
+	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, logNodes := f.separateLogFromCatalog()
 		verifyLogs := func(names ...string) []*weirv1.VerifyFailure {
