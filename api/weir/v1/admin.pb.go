@@ -2295,8 +2295,10 @@ type ReadArchiveResponse struct {
 	Cursors map[string]uint64 `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The number of requested offsets directly before the first of records that are missing from the archive.
 	MissingOffsetCount uint64 `protobuf:"varint,3,opt,name=missing_offset_count,json=missingOffsetCount,proto3" json:"missing_offset_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set on the empty page at the end if unreadable data follows the last record, so that later records may be missing.
+	HasUnreadableTail bool `protobuf:"varint,4,opt,name=has_unreadable_tail,json=hasUnreadableTail,proto3" json:"has_unreadable_tail,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadArchiveResponse) Reset() {
@@ -2348,6 +2350,13 @@ func (x *ReadArchiveResponse) GetMissingOffsetCount() uint64 {
 		return x.MissingOffsetCount
 	}
 	return 0
+}
+
+func (x *ReadArchiveResponse) GetHasUnreadableTail() bool {
+	if x != nil {
+		return x.HasUnreadableTail
+	}
+	return false
 }
 
 type DeleteArchiveRequest struct {
@@ -4565,11 +4574,12 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12-\n" +
-	"\x12include_unverified\x18\x04 \x01(\bR\x11includeUnverified\"\xf9\x01\n" +
+	"\x12include_unverified\x18\x04 \x01(\bR\x11includeUnverified\"\xa9\x02\n" +
 	"\x13ReadArchiveResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\x12C\n" +
 	"\acursors\x18\x02 \x03(\v2).weir.v1.ReadArchiveResponse.CursorsEntryR\acursors\x120\n" +
-	"\x14missing_offset_count\x18\x03 \x01(\x04R\x12missingOffsetCount\x1a:\n" +
+	"\x14missing_offset_count\x18\x03 \x01(\x04R\x12missingOffsetCount\x12.\n" +
+	"\x13has_unreadable_tail\x18\x04 \x01(\bR\x11hasUnreadableTail\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +

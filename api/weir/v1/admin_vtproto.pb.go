@@ -1960,6 +1960,16 @@ func (m *ReadArchiveResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreadableTail {
+		i--
+		if m.HasUnreadableTail {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MissingOffsetCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingOffsetCount))
 		i--
@@ -4662,6 +4672,9 @@ func (m *ReadArchiveResponse) SizeVT() (n int) {
 	}
 	if m.MissingOffsetCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingOffsetCount))
+	}
+	if m.HasUnreadableTail {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10794,6 +10807,26 @@ func (m *ReadArchiveResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadableTail", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadableTail = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20878,6 +20911,26 @@ func (m *ReadArchiveResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadableTail", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadableTail = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

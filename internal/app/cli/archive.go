@@ -139,6 +139,9 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 		})
 }
 
+var errUnreadableTail = errors.New("the archive may lack later records: unreadable data follows its last record, " +
+	"which may be damage or a torn write; compare it with the archives of the other replicas")
+
 type archivePageReader func(from uint64) (*weirv1.ReadArchiveResponse, error)
 
 // openArchive reads the archive request.Id from dataDirectory or, if that is empty, from the cluster. The result owns request.
@@ -170,7 +173,8 @@ func exportCursors(command *cobra.Command, readPage archivePageReader) error {
 	return json.NewEncoder(command.OutOrStdout()).Encode(cursors)
 }
 
-// exportRecords prints the pages that readPage returns, until one is empty. Its error names the offsets of all gaps.
+// exportRecords prints the pages that readPage returns, until one is empty. Its error names the offsets of all gaps, and
+// an unreadable tail.
 func exportRecords(command *cobra.Command, from uint64, readPage archivePageReader) error {
 	output := bufio.NewWriter(command.OutOrStdout())
 	encoder := json.NewEncoder(output)
@@ -188,6 +192,9 @@ func exportRecords(command *cobra.Command, from uint64, readPage archivePageRead
 		err = errors.Join(err, output.Flush())
 		if err == nil && len(records) > 0 {
 			continue
+		}
+		if page.GetHasUnreadableTail() {
+			err = errors.Join(errUnreadableTail, err)
 		}
 		if len(gaps) > 0 {
 			err = errors.Join(fmt.Errorf("the archive lacks offsets %s", strings.Join(gaps, ", ")), err)

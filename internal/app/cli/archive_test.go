@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/admin"
 	"github.com/saltmarsh/weir/internal/storage/archive"
@@ -89,6 +91,85 @@ func TestArchiveExportNamesMissingOffsets(t *testing.T) {
 			} else {
 				require.EqualError(t, err, "the archive lacks offsets "+test.expectedGaps)
 			}
+		})
+	}
+}
+
+// damagedTailSource is a store of frames that the archive takes over after damage has changed its segment.
+type damagedTailSource struct {
+	fs             *vfs.MemFS
+	lastValueBytes int
+	hasWAL         bool
+	// damage gets the segment's file and the offset of its last frame.
+	damage func(file vfs.File, frameOffset int64) error
+}
+
+func (damagedTailSource) MoveStores(ids.LogID, string) error { return nil }
+
+func (s damagedTailSource) ExtractRecords(
+	log ids.LogID, destination *store.Directory,
+) (extents map[uint64]store.Extent, cursors map[string]uint64, err error) {
+	chunk := buildChunk(0)
+	records := record.Append(nil, record.Record{Value: bytes.Repeat([]byte("x"), s.lastValueBytes)})
+	frames, _ := store.AppendFrame(chunk.Frames, chunk.End, store.Batch{RecordCount: 1, Records: records})
+	opened, err := destination.Open(store.Name{Log: log}, store.Extent{})
+	if err != nil {
+		return nil, nil, err
+	}
+	_, err = opened.Write(store.Chunk{Frames: frames})
+	err = errors.Join(err, opened.Sync())
+	opened.Close()
+	file, openErr := s.fs.Open(fmt.Sprintf("/archives/%s/%x-0-0-0-0-0.seg", archive.FormatID(log, 0), uint64(log)), vfs.ReadWrite)
+	if err := errors.Join(err, openErr); err != nil {
+		return nil, nil, err
+	}
+	if err := errors.Join(s.damage(file, int64(chunk.End.Byte)), file.Close()); err != nil {
+		return nil, nil, err
+	}
+	opened, err = destination.Open(store.Name{Log: log}, store.Extent{})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer opened.Close()
+	extents = map[uint64]store.Extent{0: opened.Extent()}
+	if s.hasWAL {
+		extents[store.ReplayedGeneration] = store.Extent{Start: extents[0].End, End: extents[0].End}
+	}
+	return extents, nil, nil
+}
+
+func TestArchiveExportReportsAnUnreadableTail(t *testing.T) {
+	writeZeros := func(skippedBytes int64, byteCount int) func(vfs.File, int64) error {
+		return func(file vfs.File, frameOffset int64) error {
+			_, err := file.WriteAt(make([]byte, byteCount), frameOffset+skippedBytes)
+			return err
+		}
+	}
+	truncateFrame := func(file vfs.File, frameOffset int64) error { return file.Truncate(frameOffset + 20) }
+	for name, test := range map[string]struct {
+		source              damagedTailSource
+		expectedRecordCount int
+		expectedErr         error
+	}{
+		"intact":               {damagedTailSource{lastValueBytes: 100, damage: writeZeros(0, 0)}, 2, nil},
+		"damaged value":        {damagedTailSource{lastValueBytes: 100, damage: writeZeros(80, 1)}, 1, errUnreadableTail},
+		"truncated frame":      {damagedTailSource{lastValueBytes: 100, damage: truncateFrame}, 1, errUnreadableTail},
+		"zeroed blocks":        {damagedTailSource{lastValueBytes: 5000, damage: writeZeros(0, 6000)}, 1, errUnreadableTail},
+		"beyond the WAL's end": {damagedTailSource{lastValueBytes: 100, hasWAL: true, damage: truncateFrame}, 1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.source.fs = vfs.NewMemFS()
+			directory, err := archive.OpenDirectory(test.source.fs, "/archives")
+			require.NoError(t, err)
+			require.NoError(t, directory.Create(archive.Origin{Log: archivedLog}, test.source))
+			var output bytes.Buffer
+			command := &cobra.Command{}
+			command.SetOut(&output)
+			err = exportRecords(command, 0, func(from uint64) (*weirv1.ReadArchiveResponse, error) {
+				return admin.ReadArchivePage(directory, &weirv1.ReadArchiveRequest{Id: archive.FormatID(archivedLog, 0), From: from})
+			})
+			require.Equal(t, test.expectedRecordCount, strings.Count(output.String(), "\n"))
+			require.ErrorIs(t, err, test.expectedErr)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -79,7 +80,12 @@ func ReadArchivePage(directory *archive.Directory, request *weirv1.ReadArchiveRe
 		return nil, err
 	}
 	missingCount, err := directory.CountMissingOffsets(request.Id, request.From)
-	return &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors, MissingOffsetCount: missingCount}, err
+	page := &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors, MissingOffsetCount: missingCount}
+	// A request from math.MaxUint64 asks only for the cursors, which need no store file.
+	if err == nil && len(records) == 0 && request.From != math.MaxUint64 {
+		page.HasUnreadableTail, err = directory.HasUnreadableTail(request.Id)
+	}
+	return page, err
 }
 
 // DeleteArchive removes the records of an archive on the named node.

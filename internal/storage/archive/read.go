@@ -65,7 +65,7 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 }
 
 // CountMissingOffsets returns the number of offsets that a read of the archive id from offset from skips in a gap.
-// The archive's end is no gap, because a damaged last frame cannot be distinguished from a torn one.
+// See HasUnreadableTail for the archive's end.
 func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) {
 	manifest, err := d.findManifest(id)
 	gapEnd := manifest.findOffset(from)
@@ -82,6 +82,34 @@ func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) 
 		}
 	}
 	return gapEnd - gapStart, nil
+}
+
+// HasUnreadableTail reports whether the files of the archive id have data after its last record, unless the WAL has
+// confirmed that end. The data may be damaged records, a torn write or the old content of a reused file.
+func (d *Directory) HasUnreadableTail(id string) (bool, error) {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	manifest, err := d.findManifest(id)
+	var endByte uint64
+	for _, extent := range manifest.Extents {
+		if extent.Start != extent.End {
+			endByte = max(endByte, extent.End.Byte)
+		}
+	}
+	if err != nil || manifest.Extents[store.ReplayedGeneration].End.Byte >= endByte {
+		return false, cmp.Or(err, manifest.Err)
+	}
+	stores, err := d.openStores(id)
+	if err != nil {
+		return false, err
+	}
+	defer stores.Close()
+	for generation := range manifest.Extents {
+		if hasData, err := stores.HasDataAfter(store.Name{Log: manifest.Log, Generation: generation}, endByte); hasData || err != nil {
+			return hasData, err
+		}
+	}
+	return false, nil
 }
 
 // findOffset returns the archive's first offset that is at least from, or math.MaxUint64.

@@ -16,8 +16,8 @@ import (
 const (
 	// replayChunkBytes bounds one read of replayEntries.
 	replayChunkBytes = 1 << 20
-	// replayedGeneration names the store that ExtractRecords writes. No replica's store reaches it.
-	replayedGeneration = store.FirstRunGeneration - 1
+	// replayedGeneration names the store that ExtractRecords writes.
+	replayedGeneration = store.ReplayedGeneration
 )
 
 // FindReplayedOffset returns the next offset that the replica of log id has if all its durable entries commit. The log

@@ -1,6 +1,11 @@
 package store
 
-import "slices"
+import (
+	"math"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
 
 // listUnopened returns the segment starts of a store that is not open, in stream order.
 func (d *Directory) listUnopened(name Name) []Position {
@@ -50,6 +55,31 @@ func (d *Directory) FindSealedExtent(name Name) (Extent, error) {
 		}
 	}
 	return Extent{Start: starts[0], End: starts[0]}, nil
+}
+
+// HasDataAfter reports whether the files of a store that is not open show any write beyond stream byte endByte, other
+// than the padding of that block.
+func (d *Directory) HasDataAfter(name Name, endByte uint64) (bool, error) {
+	starts := d.listUnopened(name)
+	if len(starts) == 0 {
+		return false, nil
+	}
+	unopened := &Store{directory: d, name: name}
+	last, fileEnd, err := unopened.openSegmentFile(starts[len(starts)-1])
+	defer last.close()
+	if err != nil {
+		return false, err
+	}
+	// A segment's file is created by the write of its first frame.
+	if last.start.Byte >= endByte || last.readBlocks(math.MaxUint64, func(int) bool { return false }).end.Byte > endByte {
+		return true, nil
+	}
+	fileOffset := endByte - last.start.Byte
+	if fileEnd-last.start.Byte > vfs.AlignUp(fileOffset) {
+		return true, nil
+	}
+	padding, err := last.data.readAt(make([]byte, vfs.AlignUp(fileOffset)-fileOffset), fileOffset)
+	return slices.ContainsFunc(padding, func(value byte) bool { return value != 0 }), err
 }
 
 // findFirstFrameEnd returns the end of the first frame of run, which is exact even if run.Start is not.

@@ -14,6 +14,9 @@ import (
 // FirstRunGeneration and all higher generations name the copies of unlinked runs in an archive.
 const FirstRunGeneration = 1 << 32
 
+// ReplayedGeneration names the store of an archive that has the records of the WAL's entries. No replica's store reaches it.
+const ReplayedGeneration = FirstRunGeneration - 1
+
 // Run is a run of valid frames in the file of one segment. After an invalid frame, Start.Timestamp is a lower bound.
 type Run struct {
 	Extent
