@@ -174,6 +174,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [damage-1: a read that passes a damaged frame starts no repair](bug-damage-1-passed-damage.md)
 - [damage-2: after a restart, an unrepairable frame failed every key lookup](bug-damage-2-unindexed-keys.md)
+- [A keyed append that was delayed across a raise of the window was stored twice](bug-delayed-key-raised-window.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)

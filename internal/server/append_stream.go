@@ -328,6 +328,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				Producer:           request.Producer,
 				RecoveryGeneration: request.RecoveryGeneration,
 				Timeout:            computeStreamTimeout(state, request, nowMs),
+				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				RequestID:          request.RequestId,
 			})
 		}

@@ -190,10 +190,11 @@ func (s *logService) runAppend(ctx context.Context, request *weirv1.AppendReques
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	return forward.Append(ctx, s.forwarder, s.newAppendCall(request), request)
+	sendTime := s.clock.convertSendTime(s.clock.readMilliseconds(), request.SendTime.GetElapsedMs())
+	return forward.Append(ctx, s.forwarder, s.newAppendCall(request, sendTime), request, sendTime)
 }
 
-func (s *logService) newAppendCall(request *weirv1.AppendRequest) forward.Call[*weirv1.AppendResponse] {
+func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.Time) forward.Call[*weirv1.AppendResponse] {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
 		result, err := localNode.Append(ctx, node.Append{
 			Log:                log,
@@ -202,6 +203,7 @@ func (s *logService) newAppendCall(request *weirv1.AppendRequest) forward.Call[*
 			ExpectedOffset:     request.ExpectedOffset,
 			Producer:           request.Producer,
 			RecoveryGeneration: request.RecoveryGeneration,
+			SendTime:           sendTime,
 		})
 		if err == nil {
 			err = result.Err

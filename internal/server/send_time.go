@@ -37,6 +37,15 @@ func (c nodeClock) readTime() *weirv1.NodeTime {
 	return &weirv1.NodeTime{ClockId: c.id, ElapsedMs: c.readMilliseconds()}
 }
 
+// convertSendTime returns the time at which the clock read sendTimeMs, or nowMs if that is earlier. The result is
+// zero if sendTimeMs is.
+func (c nodeClock) convertSendTime(nowMs, sendTimeMs uint64) time.Time {
+	if sendTimeMs == 0 {
+		return time.Time{}
+	}
+	return c.startTime.Add(time.Duration(min(sendTimeMs, nowMs)) * time.Millisecond)
+}
+
 // computeTimeLeft returns what is left at nowMs of the timeout of an append that was sent at sendTimeMs. The result is
 // negative if nothing is. keyedLog is the append's log if it has an idempotency key, and otherwise nil: a repeat of the
 // key can be stored at any time after sendTimeMs, and the log may forget it one window later.

@@ -40,7 +40,7 @@ const (
 	CauseHandover
 	// CauseUncommitted means that too much is waiting for its commit.
 	CauseUncommitted
-	// CauseLate means that the append reached the leader after its deadline.
+	// CauseLate means that the append reached the leader too late; see computeProposalDeadline.
 	CauseLate
 	// CauseBacklog and CauseQuorumCredit mean that the leader, or the followers that it needs, have no credit.
 	CauseBacklog
@@ -75,9 +75,9 @@ var (
 )
 
 type waitingAppend struct {
-	data                  []byte
-	token                 Token
-	arrivalTime, deadline time.Duration
+	data                            []byte
+	token                           Token
+	sendTime, arrivalTime, deadline time.Duration
 }
 
 // computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
@@ -101,6 +101,11 @@ type admissionState struct {
 
 // Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
 func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
+	r.ProposeWithSendTime(data, r.host.Now(), deadline, token)
+}
+
+// ProposeWithSendTime is Propose for a request that its client sent at sendTime on the host's clock.
+func (r *Replica) ProposeWithSendTime(data []byte, sendTime, deadline time.Duration, token Token) {
 	var payload sequencer.Payload
 	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
 	if (int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt()) || payload.Decode(data) != nil {
@@ -112,7 +117,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		return
 	}
 	now := r.host.Now()
-	request := waitingAppend{data: data, token: token, arrivalTime: now, deadline: deadline}
+	request := waitingAppend{data: data, token: token, sendTime: sendTime, arrivalTime: now, deadline: deadline}
 	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
 		refused = r.tryPropose(now, &request, &payload)
@@ -160,9 +165,22 @@ func (r *Replica) admitWaiting(now time.Duration) {
 	}
 }
 
+// computeProposalDeadline returns when request is too late. A repeat of its idempotency key can be stored at any time
+// after request.sendTime, and be forgotten after the shortest window that the log has had since then.
+func (r *Replica) computeProposalDeadline(request *waitingAppend, payload *sequencer.Payload) time.Duration {
+	if !payload.HasKey() {
+		return request.deadline
+	}
+	window := sequencer.MinKeyWindow
+	if request.sendTime >= r.maintenance.windowStartTime {
+		window = max(window, r.settings.KeyWindow)
+	}
+	return min(request.deadline, request.sendTime+window)
+}
+
 func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
 	size := int64(len(request.data))
-	if refused := r.checkAdmission(now, size, request.deadline, payload); refused.code != CodeOK {
+	if refused := r.checkAdmission(now, size, r.computeProposalDeadline(request, payload), payload); refused.code != CodeOK {
 		return refused
 	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)

@@ -70,7 +70,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		l.leaderTerm = term
 		l.isBacklogged = false
 		l.targetVoters = nil
-		r.maintenance = maintenanceState{termStartTime: now}
+		r.maintenance = maintenanceState{termStartTime: now, windowStartTime: now}
 		r.recovery.throttle = writeThrottle{}
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
 	}

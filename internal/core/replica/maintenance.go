@@ -27,7 +27,9 @@ type maintenanceState struct {
 	hasRefusedKey bool
 	// formerWindowIndex is the last entry that this leader may have stamped with a shorter Settings.KeyWindow.
 	formerWindowIndex uint64
-	markRequest       markRequestState
+	// windowStartTime is the start of the term or its last raise of Settings.KeyWindow. Earlier keys may have any window.
+	windowStartTime time.Duration
+	markRequest     markRequestState
 }
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.

@@ -265,6 +265,7 @@ func (r *Replica) SetSettings(settings Settings) {
 		if r.settings.KeyWindow != 0 && settings.KeyWindow > r.settings.KeyWindow {
 			r.isKeyWindowRaised = true
 			r.maintenance.formerWindowIndex = r.core.LastIndex()
+			r.maintenance.windowStartTime = r.host.Now()
 		}
 		r.settings = settings
 		r.maintenance.planTime = 0

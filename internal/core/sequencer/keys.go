@@ -11,6 +11,8 @@ const (
 	EncodedKeyBytes = 36
 	// KeyMemoryBytes is the memory that a State uses per live key, apart from two partly filled chunks.
 	KeyMemoryBytes = 48
+	// MinKeyWindow is the shortest life of a key, because windows are rounded up to seconds.
+	MinKeyWindow = time.Second
 )
 
 // Key is one idempotency key and the append that it stored.

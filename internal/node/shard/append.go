@@ -36,6 +36,8 @@ type Append struct {
 	RecoveryGeneration uint32
 	// Timeout is the time left until the client's deadline. The default is 2 s.
 	Timeout time.Duration
+	// SendTime is when the client sent the append, on this node's clock. The default is the time of the submission.
+	SendTime time.Time
 	// RequestID is returned in the result.
 	RequestID uint64
 }
@@ -125,8 +127,12 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			s.set.services.Admission.Release(owner.startTime, time.Now().UnixNano(), completion)
 			continue
 		}
+		sendTime := owner.startTime
+		if !request.SendTime.IsZero() {
+			sendTime = request.SendTime.Sub(s.set.config.StartTime)
+		}
 		proposals = append(proposals, proposal{
-			log: request.Log, data: data,
+			log: request.Log, data: data, sendTime: sendTime,
 			deadline: owner.startTime + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
 			token:    replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
 		})

@@ -30,7 +30,7 @@ var busyErrors = [...]error{
 	replica.CauseNone:        errOverloaded,
 	replica.CauseHandover:    newBusyError("the log is changing its leader", 50*time.Millisecond),
 	replica.CauseUncommitted: newBusyError("the log's uncommitted appends are at their limit", 50*time.Millisecond),
-	replica.CauseLate: newBusyError("the append reached the log's leader after its deadline",
+	replica.CauseLate: newBusyError("the append reached the log's leader after its deadline, or too late to check its idempotency key",
 		100*time.Millisecond),
 	replica.CauseBacklog: newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
 	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable",

@@ -16,8 +16,10 @@ const itemOverheadBytes = 256
 
 // proposal is an encoded append or command on its way to a replica.
 type proposal struct {
-	log      ids.LogID
-	data     []byte
+	log  ids.LogID
+	data []byte
+	// sendTime matters only for an append with an idempotency key.
+	sendTime time.Duration
 	deadline time.Duration
 	token    replica.Token
 }

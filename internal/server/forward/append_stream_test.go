@@ -186,7 +186,7 @@ func (l *fakeLeader) forwardAppend(ctx context.Context, token string, offset uin
 		) (*weirv1.AppendResponse, error) {
 			return client.Append(ctx, request, options...)
 		},
-	}, request)
+	}, request, time.Time{})
 	return response.GetOffset(), err
 }
 

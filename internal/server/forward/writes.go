@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -9,15 +10,28 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// Append runs call, which sends or proposes request. It modifies request. ctx must have a deadline.
+// Append runs call, which sends or proposes request. It modifies request. ctx must have a deadline. clientSendTime is
+// zero if the client has not stated it.
 func Append(
-	ctx context.Context, f *Forwarder, call Call[*weirv1.AppendResponse], request *weirv1.AppendRequest,
+	ctx context.Context, f *Forwarder, call Call[*weirv1.AppendResponse], request *weirv1.AppendRequest, clientSendTime time.Time,
 ) (*weirv1.AppendResponse, error) {
 	var pooled *pooledProducer
 	call.isWrite = true
-	call.setSendTime = func(sendTime *weirv1.NodeTime) { request.SendTime = sendTime }
-	call.sendOnStream = func(ctx context.Context, stream *appendStream, log ids.LogID) (*weirv1.AppendResponse, error) {
-		return stream.sendAppend(ctx, log, request)
+	// Only the leader can tell whether a key may have expired during the delay between the client and this node.
+	var delayMs uint64
+	if request.IdempotencyKey != "" && !clientSendTime.IsZero() {
+		delayMs = uint64(time.Since(clientSendTime).Milliseconds())
+	}
+	call.setSendTime = func(sendTime *weirv1.NodeTime) {
+		if sendTime != nil {
+			sendTime.ElapsedMs -= min(delayMs, sendTime.ElapsedMs-1) // No reading is 0.
+		}
+		request.SendTime = sendTime
+	}
+	if delayMs == 0 {
+		call.sendOnStream = func(ctx context.Context, stream *appendStream, log ids.LogID) (*weirv1.AppendResponse, error) {
+			return stream.sendAppend(ctx, log, request)
+		}
 	}
 	call.makeIdempotent = func(log ids.LogID) bool {
 		if request.Producer.GetId() == 0 {
