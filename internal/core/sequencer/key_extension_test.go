@@ -85,7 +85,8 @@ func TestKeysFollowAnySequenceOfWindows(t *testing.T) {
 		hasPendingCutoff := l.state.keyCutoff.pendingSeconds != 0
 		l.now += maxWindow + time.Second
 		if hasPendingCutoff {
-			l.now = max(l.now, lastExpiry)
+			l.enforceKeyWindow()
+			l.now += l.keyWindow + 2*time.Second
 		}
 		l.enforceKeyWindow()
 		require.Zero(t, l.state.KeyCount())
