@@ -279,6 +279,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
+- [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)

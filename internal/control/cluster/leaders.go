@@ -70,7 +70,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 			continue
 		}
 		// A leader that is about to be removed hands over first, which saves the log an election.
-		successor := slices.IndexFunc(log.Voters, func(voter ids.ReplicaID) bool { return slices.Contains(report.CurrentVoters, uint64(voter)) })
+		successor := findSuccessorIndex(log, &status, report)
 		if !slices.Contains(log.Voters, status.ID) && successor >= 0 {
 			err = s.node.TransferLeadership(log.ID, log.Voters[successor].Node())
 		} else if !isReducingToOneVoter(log, status.Configuration) ||
@@ -85,6 +85,18 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 		}
 	}
 	return response
+}
+
+// findSuccessorIndex returns the index in log.Voters of a follower that can finish the move as its leader, or -1. An
+// unhealthy node would return the leadership, so it qualifies only if no other leader can finish the move.
+func findSuccessorIndex(log *catalog.Log, status *node.ReplicaStatus, report *clusterv1.LeaderReport) int {
+	return slices.IndexFunc(log.Voters, func(voter ids.ReplicaID) bool {
+		return slices.Contains(report.CurrentVoters, uint64(voter)) &&
+			slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
+				return follower.ID == voter && !follower.IsDiskFull &&
+					(follower.IsNodeHealthy || isReducingToOneVoter(log, status.Configuration))
+			})
+	})
 }
 
 func (s *session) listLeaderStatuses() []node.ReplicaStatus {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/credit"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -93,6 +94,8 @@ type FollowerStatus struct {
 	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
 	// not account for it; see EstimateImportedBytes.
 	ImportedByte uint64
+	// IsNodeHealthy and IsDiskFull are from the last health report of the follower's node.
+	IsNodeHealthy, IsDiskFull bool
 }
 
 // EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
@@ -160,10 +163,12 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		if compactedIndex := r.core.FirstIndex() - 1; appliedIndex < compactedIndex {
 			lagBytes += (compactedIndex - appliedIndex) * (status.CommittedBytes / r.sequencedIndex)
 		}
+		report := r.host.GetHealth(follower.ID.Node())
 		status.Followers = append(status.Followers, FollowerStatus{
 			ID: follower.ID, State: flowStates[follower.State],
 			Suspected: !follower.Reachable, MatchIndex: follower.Match,
 			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
+			IsNodeHealthy: report.State == health.Healthy, IsDiskFull: report.IsDiskFull,
 		})
 	}
 	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }
