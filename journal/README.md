@@ -322,6 +322,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [restores-2, restores-5: a dropped replica deleted records that its log no longer had](bug-restores-2-shared-offset.md)
 - [restores-3: two restores of one copy assigned the same node IDs and replica IDs](bug-restores-3-repeated-ids.md)
 - [restores-7: a restored node that waited for the catalog blocked its recovery](bug-restores-7-waiting-node.md)
+- [empty-send: KafkaJS resolves a send that it has not sent (open)](bug-empty-send-kafkajs.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
@@ -355,7 +356,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [subscribers-2: one cut link stops the calls that a node forwards over it](bug-subscribers-2-cut-link.md)
 - [subscribers-3: a librdkafka member with `read_uncommitted` abandons its partitions](bug-subscribers-3-read-uncommitted.md)
 - [subscribers-4: commits to an unavailable partition expire the session](bug-subscribers-4-commits-delay-heartbeats.md)
-- [Starting consumers stay on an isolated bootstrap server (open)](bug-subscribers-5-isolated-bootstrap-server.md)
+- [Starting consumers stay on an isolated bootstrap server (open after a reconnection)](bug-subscribers-5-isolated-bootstrap-server.md)
 - [subscribers-6: a change of coordinator during a rebalance leaves a member without a consumer](bug-subscribers-6-member-without-consumer.md)
 - [`weir read --follow --cursor` exited during an outage](bug-subscribers-7-follow-with-cursor.md)
 - [The audit record of a change through Kafka had no address](bug-subscribers-8-audit-address.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // kafkaRunner runs Kafka clients in the directory kafka, with SASL_SSL and a token for the logs that start with
@@ -94,4 +95,19 @@ func TestLibrdkafkaCompression(t *testing.T) {
 		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec,
 			100))
 	}
+}
+
+func TestResolvedKafkaJSSendToAnAddedPartitionIsStored(t *testing.T) {
+	runner := startKafkaCluster(t)
+	runner.requireSuccess("npm", "ci")
+	runner.runAdminTool("TopicCommand", "--create", "--topic=payments", "--partitions=2")
+	outcome := strings.TrimSpace(runner.requireSuccess("timeout", "120", "node", "added_partition.js"))
+	require.Contains(t, []string{"resolved", "rejected"}, outcome)
+	require.Contains(t, runner.requireSuccess(binaryPath, "read", "payments-0"), "payment")
+	stored := runner.requireSuccess(binaryPath, "read", "payments-2")
+	knownbug.ExpectFailure(t, "empty-send", func(t require.TestingT) {
+		if outcome == "resolved" {
+			require.Contains(t, stored, "payment")
+		}
+	})
 }

@@ -58,10 +58,11 @@ type connection struct {
 	stream    net.Conn
 	exchanges chan *exchange
 
-	// session, mayBeLibrdkafka, readGap, droppedBatches and lengthBuffer belong to the reader.
-	session         session
-	mayBeLibrdkafka bool
-	readGap         readGap
+	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, droppedBatches and lengthBuffer belong to the reader.
+	session               session
+	mayBeLibrdkafka       bool
+	mayBeKafkaJSBootstrap bool
+	readGap               readGap
 	// droppedBatches are missing from the last frame.
 	droppedBatches []droppedBatch
 	lengthBuffer   [frameLengthBytes]byte

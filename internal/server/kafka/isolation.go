@@ -15,8 +15,12 @@ import (
 // kafkaJSAPIVersionsVersion is the version of ApiVersions that KafkaJS sends, and only to a bootstrap server.
 const kafkaJSAPIVersionsVersion = 2
 
-// errIsolated closes a connection. Java and librdkafka ask a connected node for metadata for as long as it answers.
-var errIsolated = errors.New("the node knows no leader of the requested partitions, and cannot reach the nodes that may")
+// kafkaJSMetadataVersion is the version of Metadata that KafkaJS sends.
+const kafkaJSMetadataVersion = 6
+
+// errIsolated closes a connection. Java and librdkafka ask a connected node for metadata or a coordinator for as long as it
+// answers.
+var errIsolated = errors.New("the node knows none of the requested leaders, and cannot reach the nodes that may")
 
 // errNoBootstrap resets a connection. KafkaJS keeps its bootstrap server after an orderly close.
 var errNoBootstrap = errors.New("the node reaches no majority and knows no leader: use another bootstrap server")
@@ -63,13 +67,70 @@ func (c *connection) resetOnClose() {
 	}
 }
 
-// checkIsolation fails if response is metadata without any leader, and a suspected node may know one. A node that is not
-// isolated answers the first such request of a connection, so that the client learns of those nodes.
+// checkIsolation fails if the client must ask another node for what response lacks. It may turn response into a redirect instead.
 func (s *Server) checkIsolation(sender *call, request kmsg.Request, response kmsg.Response) error {
-	metadata, isMetadata := response.(*kmsg.MetadataResponse)
-	if !isMetadata {
-		return nil
+	switch response := response.(type) {
+	case *kmsg.MetadataResponse:
+		request := request.(*kmsg.MetadataRequest)
+		if !s.redirectBootstrap(sender, request, response) {
+			return s.checkLeaderSearch(sender, request, response)
+		}
+	case *kmsg.FindCoordinatorResponse:
+		if lacksAllCoordinators(response) && s.isIsolated(sender.node) {
+			return errIsolated
+		}
 	}
+	return nil
+}
+
+// lacksAllCoordinators reports whether response has COORDINATOR_NOT_AVAILABLE for every requested key.
+func lacksAllCoordinators(response *kmsg.FindCoordinatorResponse) bool {
+	for _, coordinator := range response.Coordinators {
+		if coordinator.ErrorCode != kerr.CoordinatorNotAvailable.Code {
+			return false
+		}
+	}
+	return len(response.Coordinators) > 0 || response.ErrorCode == kerr.CoordinatorNotAvailable.Code
+}
+
+// redirectBootstrap rewrites an isolated node's first response to KafkaJS if it lacks a leader, and reports whether it did.
+// KafkaJS discards metadata with any error, brokers included, so it would never learn of another node. The redirect has no
+// error, lists only the suspected brokers, and omits the named topics, which KafkaJS then requests from those brokers.
+func (s *Server) redirectBootstrap(sender *call, request *kmsg.MetadataRequest, response *kmsg.MetadataResponse) bool {
+	if !sender.mayBeKafkaJSBootstrap || request.Version != kafkaJSMetadataVersion ||
+		!slices.ContainsFunc(response.Topics, lacksAnyLeader) || !s.isIsolated(sender.node) {
+		return false
+	}
+	suspected := sender.node.Health().SuspectedNodes
+	brokers := slices.DeleteFunc(slices.Clone(response.Brokers), func(broker kmsg.MetadataResponseBroker) bool {
+		return !slices.Contains(suspected, ids.NodeID(broker.NodeID))
+	})
+	if len(brokers) == 0 {
+		return false
+	}
+	response.Brokers, response.ControllerID = brokers, brokers[0].NodeID
+	if !listsAllTopics(request) {
+		response.Topics = nil
+	}
+	// A listing keeps its topics, with -1 for an unknown leader. KafkaJS requests a topic by name before it uses it.
+	for _, topic := range response.Topics {
+		for index := range topic.Partitions {
+			topic.Partitions[index].ErrorCode = 0
+		}
+	}
+	return true
+}
+
+func lacksAnyLeader(topic kmsg.MetadataResponseTopic) bool {
+	return topic.ErrorCode == kerr.LeaderNotAvailable.Code ||
+		slices.ContainsFunc(topic.Partitions, func(partition kmsg.MetadataResponseTopicPartition) bool {
+			return partition.ErrorCode != 0
+		})
+}
+
+// checkLeaderSearch fails if metadata has no leader, and a suspected node may know one. A node that is not isolated answers
+// the first such request of a connection, so that the client learns of those nodes.
+func (s *Server) checkLeaderSearch(sender *call, request *kmsg.MetadataRequest, metadata *kmsg.MetadataResponse) error {
 	search := sender.leaderSearch
 	isRepeated := search.hasFailed
 	search.hasFailed = false
@@ -77,7 +138,7 @@ func (s *Server) checkIsolation(sender *call, request kmsg.Request, response kms
 		return nil
 	}
 	// The list of all topics omits those that an isolated node has not learned of.
-	needsLeader := listsAllTopics(request.(*kmsg.MetadataRequest)) || slices.ContainsFunc(metadata.Topics, mayExist)
+	needsLeader := listsAllTopics(request) || slices.ContainsFunc(metadata.Topics, mayExist)
 	if needsLeader && s.isIsolated(sender.node) {
 		return errIsolated
 	}

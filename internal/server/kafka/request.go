@@ -29,6 +29,8 @@ type call struct {
 	clientID string
 	// mayBeLibrdkafka is not set for Produce.
 	mayBeLibrdkafka bool
+	// mayBeKafkaJSBootstrap is true for the first request, besides SASL, after KafkaJS's ApiVersions request.
+	mayBeKafkaJSBootstrap bool
 	// age is not set for Produce.
 	age requestAge
 	// queuedExchanges is the connection's queue, of which a handler only reads the length. It is not set for Produce.
@@ -78,6 +80,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 		return nil, c.session.deferredError
 	case header.key == kmsg.ApiVersions:
 		c.mayBeLibrdkafka = matchesLibrdkafka(header.version, body)
+		c.mayBeKafkaJSBootstrap = matchesKafkaJS(header)
 		return answerAPIVersions(header, err), c.server.checkBootstrap(header.version)
 	case err != nil:
 		return nil, err
@@ -86,6 +89,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 		return newAnsweredExchange(header, response), err
 	}
 	sender := call{session: c.session, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
+	sender.mayBeKafkaJSBootstrap, c.mayBeKafkaJSBootstrap = c.mayBeKafkaJSBootstrap, false
 	if err := c.admitCall(&sender); err != nil {
 		return nil, err
 	}
@@ -109,6 +113,13 @@ func matchesLibrdkafka(version int16, body []byte) bool {
 	const firstSoftwareNameVersion = 3
 	reader := kbin.Reader{Src: body}
 	return version >= firstSoftwareNameVersion && reader.UnsafeCompactString() != "sarama" && reader.Ok()
+}
+
+// matchesKafkaJS reports whether KafkaJS may have sent the ApiVersions request with header. Java 2.0 has the same version, but
+// numbers its requests per client, not per connection. It has used correlationID 0 before it connects for a call such as
+// partitionsFor, which would take a topic that a redirect omits for absent.
+func matchesKafkaJS(header requestHeader) bool {
+	return header.version == kafkaJSAPIVersionsVersion && header.correlationID == 0
 }
 
 func (c *connection) admitCall(sender *call) error {

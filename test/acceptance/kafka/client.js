@@ -1,15 +1,8 @@
 // Produces its arguments to TOPIC, prints as many records as a member of the group "ledger", and commits.
-import { readFileSync } from "node:fs";
-import kafkajs from "kafkajs";
+import { kafka } from "./connection.js";
 
 const topic = process.env.TOPIC;
 const values = process.argv.slice(2);
-const kafka = new kafkajs.Kafka({
-  brokers: process.env.BROKERS.split(","),
-  ssl: { ca: [readFileSync(process.env.WEIR_CA_CERT)] },
-  sasl: { mechanism: "plain", username: "token", password: process.env.WEIR_TOKEN },
-  logLevel: kafkajs.logLevel.ERROR,
-});
 
 const producer = kafka.producer();
 await producer.connect();

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
@@ -50,5 +52,42 @@ func TestOffsetOfAFormerTopicIsRefused(t *testing.T) {
 		appendValues(c, leader, "new 1", "new 2")
 		result := connectBroker(t, c, leader).fetch(newFetchRequest(topicName, 1))
 		knownbug.ExpectFailure(t, "broker-4", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
+	})
+}
+
+// librdkafka sends a failed asynchronous commit again, unchanged, behind the commits that it has sent since.
+func TestRetriedCommitOverwritesNoLaterOne(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, topicName)
+		leader := c.FindLeader(topicName)
+		appendValues(c, leader, "a", "b")
+		c.Isolate(leader)
+		time.Sleep(4 * time.Second)
+		bootstrap := connectBroker(t, c, c.ListOthers(leader)[0])
+		found := bootstrap.call(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: topicName}).(*kmsg.FindCoordinatorResponse)
+		requireCode(t, nil, found.ErrorCode)
+		member := groupMember{broker: connectBroker(t, c, c.FindNode(found.Host))}
+		joined := member.joinGroup("range", time.Minute)
+		member.id, member.generation = joined.MemberID, joined.Generation
+		requireCode(t, nil, member.syncGroup())
+		sendCommit := func(offset int64) int16 {
+			partitions := []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset, LeaderEpoch: -1}}
+			return member.call(&kmsg.OffsetCommitRequest{
+				Version: 8, Group: topicName, MemberID: member.id, Generation: member.generation,
+				Topics: []kmsg.OffsetCommitRequestTopic{{Topic: topicName, Partitions: partitions}},
+			}).(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+		}
+
+		requireCode(t, kerr.CoordinatorLoadInProgress, sendCommit(1))
+		c.Network.Heal()
+		time.Sleep(4 * time.Second)
+		requireCode(t, nil, sendCommit(2))
+		sendCommit(1) // A correct broker may accept or refuse the retry.
+
+		fetched := member.call(&kmsg.OffsetFetchRequest{
+			Version: 4, Group: topicName, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topicName, Partitions: []int32{0}}},
+		}).(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0]
+		requireCode(t, nil, fetched.ErrorCode)
+		knownbug.ExpectFailure(t, "retried-commit", func(t require.TestingT) { require.EqualValues(t, 2, fetched.Offset) })
 	})
 }

@@ -72,21 +72,105 @@ func TestIsolatedNodeWithoutLeadersRefusesToBootstrapKafkaJS(t *testing.T) {
 	})
 }
 
-// The node must bootstrap the clients of its own log. KafkaJS then asks no other node until it gets metadata without errors.
-func TestKafkaJSCanLeaveAnIsolatedNodeThatLeadsAnotherLog(t *testing.T) {
+// connectKafkaJS returns a connection that has begun like the first one of a KafkaJS client.
+func connectKafkaJS(t *testing.T, c *virtual.Cluster, node *virtual.Node) broker {
+	b := connectBroker(t, c, node)
+	const correlationID = 0
+	request := &kmsg.ApiVersionsRequest{Version: 2}
+	_, err := b.Write(kmsg.NewRequestFormatter().AppendRequest(nil, request, correlationID))
+	require.NoError(t, err)
+	_, err = b.receiveResponse(request)
+	require.NoError(t, err)
+	return b
+}
+
+// newKafkaJSMetadataRequest lists all topics if topics is empty.
+func newKafkaJSMetadataRequest(topics ...string) *kmsg.MetadataRequest {
+	request := &kmsg.MetadataRequest{Version: 6}
+	for _, topic := range topics {
+		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &topic})
+	}
+	return request
+}
+
+// runWithIsolatedLeader runs test with an isolated node that has the only replica of the log "single".
+func runWithIsolatedLeader(t *testing.T, test func(*testing.T, *virtual.Cluster, *virtual.Node)) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
 		c.CreateLogs(1, "single")
 		isolated := c.FindLeader("single")
 		c.Isolate(isolated)
 		time.Sleep(4 * time.Second)
-		b := connectBroker(t, c, isolated)
-		b.call(&kmsg.ApiVersionsRequest{Version: 2})
-		request := &kmsg.MetadataRequest{Version: 6, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topicName)}}}
+		test(t, c, isolated)
+	})
+}
+
+// The node must bootstrap the clients of its own log. KafkaJS then asks no other node until it gets metadata without errors.
+func TestKafkaJSCanLeaveAnIsolatedNodeThatLeadsAnotherLog(t *testing.T) {
+	runWithIsolatedLeader(t, func(t *testing.T, c *virtual.Cluster, isolated *virtual.Node) {
+		requireRedirect := func(topics ...string) []kmsg.MetadataResponseTopic {
+			response := connectKafkaJS(t, c, isolated).call(newKafkaJSMetadataRequest(topics...)).(*kmsg.MetadataResponse)
+			var listedNodes []string
+			for _, listed := range response.Brokers {
+				listedNodes = append(listedNodes, listed.Host)
+			}
+			others := c.ListOthers(isolated)
+			require.ElementsMatch(t, []string{others[0].Name, others[1].Name}, listedNodes)
+			require.Equal(t, response.Brokers[0].NodeID, response.ControllerID)
+			return response.Topics
+		}
+		require.Empty(t, requireRedirect(topicName))
+		require.Empty(t, requireRedirect("unknown"))
+		require.Empty(t, requireRedirect("single", topicName))
+		listing := requireRedirect()
+		require.Len(t, listing, 2)
+		for _, topic := range listing {
+			requireCode(t, nil, topic.Partitions[0].ErrorCode)
+			require.Equal(t, *topic.Topic == topicName, topic.Partitions[0].Leader == -1)
+		}
+	})
+}
+
+func TestOnlyAFailedBootstrapOfKafkaJSIsRedirected(t *testing.T) {
+	runWithIsolatedLeader(t, func(t *testing.T, c *virtual.Cluster, isolated *virtual.Node) {
+		b := connectKafkaJS(t, c, isolated)
+		response := b.call(newKafkaJSMetadataRequest("single")).(*kmsg.MetadataResponse)
+		require.Len(t, response.Brokers, 3)
+		requireCode(t, nil, response.Topics[0].Partitions[0].ErrorCode)
+		request := newKafkaJSMetadataRequest(topicName)
+		b.requireClosure(request)
+		javaConnection := connectBroker(t, c, isolated)
+		javaConnection.call(&kmsg.ApiVersionsRequest{Version: 2}) // Its correlation ID is not 0.
+		javaConnection.requireClosure(request)
+		request.Version = 7
+		connectKafkaJS(t, c, isolated).requireClosure(request)
+	})
+}
+
+func TestNodeOfTheMajorityReportsAMissingLeaderToKafkaJS(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "single")
+		isolated := c.FindLeader("single")
+		c.Isolate(isolated)
+		time.Sleep(4 * time.Second)
+		response := connectKafkaJS(t, c, c.ListOthers(isolated)[0]).call(newKafkaJSMetadataRequest("single"))
+		requireCode(t, kerr.LeaderNotAvailable, response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].ErrorCode)
+	})
+}
+
+// After disconnect(), KafkaJS knows only its bootstrap server, and connects to it without an ApiVersions request.
+func TestReconnectedKafkaJSCanLeaveAnIsolatedNode(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		c.Isolate(c.Nodes[0])
+		time.Sleep(4 * time.Second)
+		b := connectBroker(t, c, c.Nodes[0])
+		request := newKafkaJSMetadataRequest(topicName)
 		b.sendRequest(request)
 		response, err := b.receiveResponse(request)
 		knownbug.ExpectFailure(t, "subscribers-5", func(t require.TestingT) {
 			require.NoError(t, err)
-			require.Zero(t, response.(*kmsg.MetadataResponse).Topics[0].Partitions[0].ErrorCode)
+			for _, topic := range response.(*kmsg.MetadataResponse).Topics {
+				require.Zero(t, topic.Partitions[0].ErrorCode)
+			}
 		})
 	})
 }
@@ -123,10 +207,13 @@ func TestIsolatedNodeClosesAFindCoordinatorConnection(t *testing.T) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		c.Isolate(c.Nodes[0])
 		time.Sleep(4 * time.Second)
-		b := connectBroker(t, c, c.Nodes[0])
-		request := &kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"}
-		b.sendRequest(request)
-		_, err := b.receiveResponse(request)
-		knownbug.ExpectFailure(t, "subscribers-5", func(t require.TestingT) { require.Error(t, err) })
+		connectBroker(t, c, c.Nodes[0]).requireClosure(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"})
+		batched := &kmsg.FindCoordinatorRequest{Version: 4, CoordinatorKeys: []string{"billing", "ledger"}}
+		connectBroker(t, c, c.Nodes[0]).requireClosure(batched)
+
+		const transactionKeyType = 1
+		batched.CoordinatorType = transactionKeyType
+		response := connectBroker(t, c, c.Nodes[0]).call(batched).(*kmsg.FindCoordinatorResponse)
+		requireCode(t, kerr.UnsupportedVersion, response.Coordinators[0].ErrorCode)
 	})
 }
