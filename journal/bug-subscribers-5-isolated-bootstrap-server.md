@@ -23,7 +23,10 @@ KafkaJS discards a Metadata response with any error, so it never learns of anoth
   `describeTopics` found no topic in 1 of 5. With the further condition that ApiVersions has correlation ID 0, none did.
 - **Cost:** another client that meets all three conditions gets the redirect too, and may take the topic for absent. franz-go limited to Kafka 2.0 is a candidate, and was not tried.
 - **Ordinary faults:** running and starting producers and group consumers of librdkafka, KafkaJS, Java and franz-go continued after a kill, an isolation and a freeze of the
-  catalog's leader, and after a kill of two nodes of three. No consumer missed a record.
+  catalog's leader, and after a kill of two nodes of three. With KafkaJS's defaults, all 40 consumers of two runs read every record, but two of KafkaJS
+  paused for over 70 s across three faults. After one isolation of 15 s, the longest pause among 36 running KafkaJS consumers was 10 s, against 36 s before the fix.
+- **Also seen:** KafkaJS consumers that call `commitOffsets` still lagged at the end of two of three runs, and one exited at a commit with an old generation. They repeat the commit
+  at the former coordinator until they crash and restart, which took 34 s after a transfer of the coordinator without this fix too.
 
 ## Open: a KafkaJS client that connects again
 
