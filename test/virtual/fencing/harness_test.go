@@ -148,14 +148,16 @@ func (f fixture) listArchives() (archives []*weirv1.Archive) {
 }
 
 // exportArchives returns the values in each archive of log.
-func (f fixture) exportArchives(log string) (exports [][]string) {
+func (f fixture) exportArchives(log string) [][]string { return f.readArchives(log, false) }
+
+func (f fixture) readArchives(log string, includesUnverified bool) (exports [][]string) {
 	for _, archive := range f.listArchives() {
 		if archive.Log != log {
 			continue
 		}
 		var values []string
 		for request := (&weirv1.ReadArchiveRequest{
-			Node: archive.Node, Id: archive.Id, IncludeUnverified: true,
+			Node: archive.Node, Id: archive.Id, IncludeUnverified: includesUnverified,
 		}); request.From < archive.NextOffset; {
 			response, err := f.Admin().ReadArchive(f.newContext(callTimeout), request)
 			require.NoError(f.t, err)

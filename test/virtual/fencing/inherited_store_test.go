@@ -145,7 +145,7 @@ func TestRecoveryArchivesTheRecordsAfterDestroyedFrames(t *testing.T) {
 		holder.Start()
 		time.Sleep(healTime)
 		f.requireValues(unreplicatedLog, "only", "later")
-		require.Equal(t, [][]string{{values[2], values[5], values[6]}}, f.exportArchives(unreplicatedLog))
+		require.Equal(t, [][]string{{values[2], values[5], values[6]}}, f.readArchives(unreplicatedLog, true))
 		f.deleteArchives()
 	})
 }
