@@ -251,6 +251,9 @@ func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, er
 	if len(chunk.Frames) == 0 && p.request.acceptsUnappliedFrames() {
 		if unapplied, err := m.config.Store.ExportUnapplied(p.request.Log, p.position, buffer); err == nil {
 			return unapplied, nil
+		} else if errors.Is(err, store.ErrDiverged) {
+			// The receiver then checks whether its position follows the frames of another log.
+			return store.Chunk{}, err
 		}
 	}
 	return chunk, err

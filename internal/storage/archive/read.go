@@ -58,8 +58,14 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 			if generation >= store.FirstRunGeneration && !includesUnverified {
 				return nil, fmt.Errorf("offsets %d to %d of archive %s follow damage: %w", from, extent.End.Offset-1, id, ErrUnverified)
 			}
-			records, err = readStore(stores, store.Name{Log: manifest.Log, Generation: generation}, extent, from)
+			if extent.Start.Byte == 0 && manifest.hasContradictingRun(extent.End) && !includesUnverified {
+				return nil, fmt.Errorf("later frames contradict offsets %d to %d of archive %s: %w", from, extent.End.Offset-1, id, ErrUnverified)
+			}
+			records, err = readStore(stores, store.Name{Log: manifest.Log, Generation: generation}, extent, from, includesUnverified)
 		}
+	}
+	if errors.Is(err, store.ErrUnlinkedFirstFrames) {
+		return nil, fmt.Errorf("offset %d of archive %s precedes damage in its first index block: %w", from, id, ErrUnverified)
 	}
 	return records, err
 }
@@ -123,12 +129,27 @@ func (m *Manifest) findOffset(from uint64) uint64 {
 	return offset
 }
 
-func readStore(stores *store.Directory, name store.Name, extent store.Extent, from uint64) ([]record.Stored, error) {
+// hasContradictingRun reports whether a run after position end has an offset that cannot follow it.
+func (m *Manifest) hasContradictingRun(end store.Position) bool {
+	for generation, run := range m.Extents {
+		if generation >= store.FirstRunGeneration && run.Start.Byte >= end.Byte && run.Start.Offset <= end.Offset {
+			return true
+		}
+	}
+	return false
+}
+
+func readStore(
+	stores *store.Directory, name store.Name, extent store.Extent, from uint64, includesUnverified bool,
+) ([]record.Stored, error) {
 	opened, err := stores.Open(name, extent)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.Close()
 	query := store.Query{From: from, Until: extent.End.Offset, MaxRecords: maxReadRecords, MaxBytes: maxReadBytes}
+	if !includesUnverified {
+		opened.RefuseUnlinkedFirstFrames()
+	}
 	return opened.Read(query, extent.End)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -165,5 +167,118 @@ func TestRepairFromTheZeroPositionTakesNoOtherHistory(t *testing.T) {
 func TestForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
 	r := startUpgradedReplica(t)
 	r.writeForeignBlock(t)
+	r.requireNoForeignRecord(t)
+	_, _, err := r.FindOffsetByTime(testLog, 0)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	r.requireRepair(t)
+}
+
+func TestFirstRecordsBeforeDamagedContentAreServedWithoutAStoredHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	chunk, err := startUpgradedReplica(t).exportChunk(store.Position{})
+	require.NoError(t, err)
+	_, err = r.openSegment(t).WriteAt([]byte{^chunk.Frames[chunk.End.Byte-1]}, int64(chunk.End.Byte-1))
+	require.NoError(t, err)
+	records, err := r.Read(testLog, 0, math.MaxUint64, 1, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, r.history.records[:1], records)
+}
+
+// createArchive archives the replica, and returns the directory of the archive archive.FormatID(testLog, 0).
+func (r *singleSegmentReplica) createArchive(t *testing.T, hasWAL bool) *archive.Directory {
+	if !hasWAL {
+		r.close()
+		r.testNode = startNodeWithOptions(t, "/empty-wal", Options{FS: r.fs, Directory: storePath})
+	}
+	archives, err := archive.OpenDirectory(r.fs, "/archives")
+	require.NoError(t, err)
+	require.NoError(t, archives.Create(archive.Origin{Log: testLog}, r.Engine))
+	return archives
+}
+
+// writeForeignFrames overwrites the first block of the segment with frames of one record of valueBytes each.
+func (r *singleSegmentReplica) writeForeignFrames(t *testing.T, valueBytes int) {
+	batch := store.Batch{RecordCount: 1, Records: record.Append(nil, record.Record{Value: slices.Repeat([]byte{'x'}, valueBytes)})}
+	var frames []byte
+	for end := (store.Position{}); len(frames) < vfs.BlockBytes; {
+		frames, end = store.AppendFrame(frames, end, batch)
+	}
+	_, err := r.openSegment(t).WriteAt(frames[:vfs.BlockBytes], 0)
+	require.NoError(t, err)
+}
+
+func TestArchiveReturnsAForeignFirstBlockOnlyAsUnverified(t *testing.T) {
+	for _, hasWAL := range []bool{true, false} {
+		t.Run(fmt.Sprintf("hasWAL=%t", hasWAL), func(t *testing.T) {
+			r := startUpgradedReplica(t)
+			r.writeForeignFrames(t, 1)
+			archives := r.createArchive(t, hasWAL)
+			_, err := archives.ReadRecords(archive.FormatID(testLog, 0), 0)
+			require.ErrorIs(t, err, archive.ErrUnverified)
+			records, err := archives.ReadUnverifiedRecords(archive.FormatID(testLog, 0), 0)
+			require.NoError(t, err)
+			require.Equal(t, "x", string(records[0].Value))
+		})
+	}
+}
+
+// The foreign block has fewer and older records than the one that it replaces, so the later frames can follow it.
+func TestForeignFirstBlockIsRefusedWithoutAWAL(t *testing.T) {
+	r := startUpgradedReplica(t)
+	r.writeForeignFrames(t, 1000)
+	_, err := r.createArchive(t, false).ReadRecords(archive.FormatID(testLog, 0), 0)
+	knownbug.ExpectFailure(t, "frames-1", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestFirstRecordsBeforeUnrepairableDamageAreServedWithoutAStoredHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	_, err := r.openSegment(t).WriteAt(make([]byte, vfs.BlockBytes), vfs.BlockBytes)
+	require.NoError(t, err)
+	_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	records, err := r.Read(testLog, 0, math.MaxUint64, 1, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, r.history.records[:1], records)
+}
+
+func TestUnrepairableForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
+	r := startUpgradedReplica(t)
+	r.writeForeignBlock(t)
+	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance)
+	require.ErrorIs(t, err, store.ErrCorrupt)
 	knownbug.ExpectFailure(t, "frames-1", r.requireNoForeignRecord)
+}
+
+// A repair from the zero position restarts the verification, which must not repeat for several damaged ranges.
+func TestScrubWithADivergedSourceEndsWithoutAStoredHash(t *testing.T) {
+	other := newHistory(t, 1, 10)
+	other.random = rand.New(rand.NewPCG(3, 0))
+	other.addAppends(t, 3000, 400)
+	source := startSingleSegmentReplica(t, other, ids.MaxClusterVersion)
+	own := newHistory(t, 1, 10)
+	own.addAppends(t, 2000, 400)
+	for own.sequencer.KeyCount() > 0 {
+		own.addEntry(t, raft.EntryControl, sequencer.EncodeTrim(0))
+	}
+	for seed := range uint64(10) {
+		r := startSingleSegmentReplica(t, own, ids.ClusterVersion2)
+		r.startEngine(t, ids.ClusterVersion3)
+		status, err := r.Status(testLog)
+		require.NoError(t, err)
+		require.Greater(t, status.EndByte, uint64(2*verifyBufferBytes))
+		random := rand.New(rand.NewPCG(seed, 0))
+		for range 4 {
+			_, err = r.openSegment(t).WriteAt(make([]byte, 1000), random.Int64N(int64(status.EndByte)-2*vfs.BlockBytes))
+			require.NoError(t, err)
+		}
+		var fetchCount int
+		_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance, func(from store.Position) (store.Chunk, error) {
+			if from.Byte == 0 {
+				fetchCount++
+				require.Less(t, fetchCount, 20, "fetches from the zero position with seed=%d", seed)
+			}
+			return source.exportChunk(from)
+		})
+		require.ErrorIs(t, err, store.ErrCorrupt)
+	}
 }

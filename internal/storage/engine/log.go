@@ -184,6 +184,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	if err != nil {
 		return nil, err
 	}
+	log.primary.RefuseUnlinkedFirstFrames()
 	delete(starts, state.generation)
 	if err := e.openStagedStore(log, starts); err != nil {
 		return nil, err

@@ -110,7 +110,7 @@ func (e *Engine) ScrubStores(
 	})
 	if errors.Is(err, ErrUnknownLog) {
 		run.isLogClosed = true
-		err = e.inspectStores(id, func(_ *appliedState, v *view) error { return run.scrubView(ctx, v) })
+		err = e.inspectStores(id, func(state *appliedState, v *view) error { return run.scrubStore(ctx, v, state.extent.End) })
 		return run.finish(cmp.Or(err, e.checkClosed(id)))
 	}
 	for _, source := range slices.Compact(stores) {
@@ -118,7 +118,7 @@ func (e *Engine) ScrubStores(
 		if source == applied.store {
 			v.extent.Start = applied.extent.Start
 		}
-		err = errors.Join(err, run.scrubView(ctx, v))
+		err = errors.Join(err, run.scrubStore(ctx, v, applied.extent.End))
 	}
 	return run.finish(err)
 }
@@ -169,6 +169,30 @@ func (r *scrubRun) finish(err error) (repairedBytes uint64, _ error) {
 		err = r.damage
 	}
 	return r.repairedBytes, translateError(err)
+}
+
+// scrubStore is scrubView for a store of a replica that has applied up to appliedEnd. If that is the zero position, the
+// frames may all be those of another log, and the log's own be taken for a torn tail. Only a source can tell.
+func (r *scrubRun) scrubStore(ctx context.Context, v *view, appliedEnd store.Position) error {
+	if err := r.scrubView(ctx, v); err != nil || appliedEnd.Byte > 0 {
+		return err
+	}
+	if mayBeForeign, err := v.store.MayEndInForeignFrames(); !mayBeForeign || err != nil {
+		return err
+	}
+	var isContradicted bool
+	for _, source := range r.sources {
+		if chunk, err := source(store.Position{}); err == nil && chunk.Start.Byte == 0 && len(chunk.Frames) > 0 {
+			if v.store.HasFirstFrameOf(chunk) {
+				return nil
+			}
+			isContradicted = true
+		}
+	}
+	if isContradicted {
+		r.recordDamage(&DamageError{cause: fmt.Errorf("%w: the other replicas have another first frame", store.ErrCorrupt)})
+	}
+	return ctx.Err()
 }
 
 // scrubView continues after damage that it cannot repair, because a source may have the later records.

@@ -5,10 +5,14 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
+
+// ErrUnlinkedFirstFrames accompanies ErrCorrupt for valid frames at the start of a stream that may be those of another log.
+var ErrUnlinkedFirstFrames = errors.New("no hash links the log to the frames")
 
 // FirstFrameHash returns the hash of the frame at the zero Position, for a checkpoint, or 0 if it is unknown.
 func (s *Store) FirstFrameHash() uint64 { return s.firstFrameHash.Load() }
@@ -70,4 +74,62 @@ func (s *Store) RecoverFirstFrameHash(class iosched.Class) {
 	if err == nil && end == blockEnd {
 		s.firstFrameHash.CompareAndSwap(0, hash)
 	}
+}
+
+// RefuseUnlinkedFirstFrames makes queries fail with ErrUnlinkedFirstFrames on a hash chain from the zero Position that
+// breaks within its index block, while FirstFrameHash is unknown. After RecordDamage for that break they succeed again,
+// because the frames may be the only copy of intact records. It must precede all queries.
+func (s *Store) RefuseUnlinkedFirstFrames() { s.refusesUnlinkedFirstFrames = true }
+
+// MayEndInForeignFrames reports whether the stream ends in its first segment, before further data of its files.
+func (s *Store) MayEndInForeignFrames() (bool, error) {
+	s.writeMutex.Lock()
+	start, end, hasUnconnected := s.getActive().start, s.getActive().end, len(s.unconnected) > 0
+	s.writeMutex.Unlock()
+	if start.Byte > 0 || end.Byte == 0 {
+		return false, nil
+	}
+	hasData, err := s.hasDataAfter(start, end.Byte)
+	return hasData || hasUnconnected, err
+}
+
+// HasFirstFrameOf reports whether chunk, which has verified frames from the zero Position, agrees with FirstFrameHash.
+func (s *Store) HasFirstFrameOf(chunk Chunk) bool {
+	return !s.isForeignFirstFrame(chunk.Start, chunk.Frames)
+}
+
+// checkFirstFrames applies RefuseUnlinkedFirstFrames to the frame at position.
+func (s *Store) checkFirstFrames(position Position) error {
+	blockBytes := s.directory.options.BlockBytes
+	if !s.refusesUnlinkedFirstFrames || position.Byte >= blockBytes || s.FirstFrameHash() != 0 {
+		return nil
+	}
+	v, err := s.getViewAt(position, s.Extent().End)
+	if err != nil || v.start.Byte > 0 || v.limit == 0 {
+		return err
+	}
+	var hash uint64
+	var end Position
+	for isLinked := true; isLinked; end, isLinked = v.followHeaders(end, v.end) {
+		end, err = v.scan(end, v.limit, func(start Position, f frame) bool {
+			if start.Byte == 0 {
+				hash = f.hash()
+			}
+			return start.Byte < blockBytes
+		})
+		if end == v.end || (end.Byte >= blockBytes && end.Byte < v.limit) {
+			s.firstFrameHash.CompareAndSwap(0, hash)
+			return nil
+		} else if ignoreCorrupt(err) != nil {
+			return s.explainError(err, v)
+		}
+	}
+	s.mutex.RLock()
+	hasRepairFailed := s.findDamageIndex(end.Byte+1) > 0
+	s.mutex.RUnlock()
+	if position.Byte >= end.Byte || hasRepairFailed {
+		return nil
+	}
+	s.reportDamage()
+	return fmt.Errorf("%s: %w: %w before stream byte %d", v.data.path, ErrCorrupt, ErrUnlinkedFirstFrames, end.Byte)
 }

@@ -65,7 +65,12 @@ func (d *Directory) HasDataAfter(name Name, endByte uint64) (bool, error) {
 		return false, nil
 	}
 	unopened := &Store{directory: d, name: name}
-	last, fileEnd, err := unopened.openSegmentFile(starts[len(starts)-1])
+	return unopened.hasDataAfter(starts[len(starts)-1], endByte)
+}
+
+// hasDataAfter is Directory.HasDataAfter for the last segment, which begins at lastStart.
+func (s *Store) hasDataAfter(lastStart Position, endByte uint64) (bool, error) {
+	last, fileEnd, err := s.openSegmentFile(lastStart)
 	defer last.close()
 	if err != nil {
 		return false, err

@@ -165,6 +165,9 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 
 // scanFrames visits frames from the start of the run. Unlike segment.scan, it does not read ahead of the last candidate.
 func (r frameRun) scanFrames(visit frameVisitor) error {
+	if err := r.view.store.checkFirstFrames(Position{Byte: r.candidates[0]}); err != nil {
+		return err
+	}
 	buffer := scanBuffers.Get().(*[scanBufferSize]byte)
 	defer scanBuffers.Put(buffer)
 	lastByte := r.candidates[len(r.candidates)-1]

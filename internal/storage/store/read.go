@@ -87,6 +87,9 @@ func (s *Store) Read(query Query, limit Position) ([]record.Stored, error) {
 	}
 	position, isAfterDamage, err := s.seekRecord(query.From, limit)
 	result.isAfterDamage = isAfterDamage
+	if err == nil {
+		err = s.checkFirstFrames(position)
+	}
 	for err == nil && !result.isFull && position.Offset < result.Until {
 		position, err = s.collectRecords(&result, position, limit)
 	}
@@ -153,6 +156,12 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 		chunk.End = v.start
 		if v.start.Byte == v.limit {
 			return chunk, nil
+		}
+	}
+	// At any later position, the hash of from identifies the stream.
+	if chunk.Start.Byte == 0 {
+		if err := s.checkFirstFrames(chunk.Start); err != nil {
+			return Chunk{}, err
 		}
 	}
 	chunk.Frames, chunk.End, _, err = v.readFramesInBulk(chunk.Start, v.limit, buffer[:cap(buffer)], nil)

@@ -45,7 +45,10 @@ func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
 		if end != start {
 			runs = append(runs, Run{Extent{Start: start, End: end}, segmentStart})
 		}
-		if start == from {
+		if start.Byte == 0 {
+			// These frames may be of another log, so their offsets exclude no run. A first segment has no trimmed frames.
+			linkedEnd.Timestamp = end.Timestamp
+		} else if start == from {
 			linkedEnd = end
 		}
 		start, found, err = current.findNextRun(linkedEnd, end, fileEnd)

@@ -225,6 +225,8 @@ func (s *Store) SeekTime(timestamp int64, firstOffset uint64, limit Position) (P
 	position, err := s.seek(limit, isMatch, func(Position) bool { return false })
 	if errors.Is(err, ErrCorrupt) {
 		return s.resumeSeek(position, limit, isMatch, err)
+	} else if err == nil && position != limit {
+		err = s.checkFirstFrames(position)
 	}
 	return position, err
 }

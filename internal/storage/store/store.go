@@ -29,6 +29,8 @@ type Store struct {
 	name      Name
 	// isInspection marks a result of Directory.Inspect.
 	isInspection bool
+	// refusesUnlinkedFirstFrames is set by RefuseUnlinkedFirstFrames.
+	refusesUnlinkedFirstFrames bool
 	// truncationTimer is nil, or that of scheduleTruncation.
 	truncationTimer *time.Timer
 
