@@ -220,6 +220,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
 - [handover-1: a hand-over to very slow followers fails appends (open)](bug-handover-1-slow-successor.md)
+- [hard-links: logs wait for an operator after `cp -al` and a crash (open)](bug-hard-links-false-restore.md)
 - [history-1: a follower with a hung disk blocks an election (open)](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)

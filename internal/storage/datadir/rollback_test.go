@@ -160,6 +160,14 @@ func TestChmodAfterACrashIsNoRestore(t *testing.T) {
 	knownbug.ExpectFailure(t, "journal-22", func(t require.TestingT) { require.False(t, isSuspect) })
 }
 
+func TestRemovalOfHardLinksBeforeACrashIsNoRestore(t *testing.T) {
+	n := startTestNode(t, vfs.OS)
+	n.writeWAL()
+	n.runScript("cp -al data backup && rm -r backup")
+	isSuspect := n.start()
+	knownbug.ExpectFailure(t, "hard-links", func(t require.TestingT) { require.False(t, isSuspect) })
+}
+
 func TestEvidenceOutlastsWritesAndAJoin(t *testing.T) {
 	n := startTestNode(t, vfs.OS)
 	n.runScript("touch -t 200001010000 data/node-disk/wal/segment")
