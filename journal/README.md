@@ -180,6 +180,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
+- [drills-2: an export omitted a lost first segment and exited with status 0](bug-drills-2-lost-first-segment.md)
 - [durability-1: the last intact copy in an unusable import is never used for a repair](bug-durability-1-last-copy-in-an-import.md)
 - [durability-2: the status is `healthy` after a repair has failed](bug-durability-2-status-omits-damage.md)
 - [durability-3: a catch-up overwrites the last intact copy of a record](bug-durability-3-import-overwrites-last-copy.md)

@@ -80,10 +80,14 @@ func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) 
 	}
 	firstOffset, _ := manifest.ComputeOffsets()
 	gapStart := max(from, manifest.SharedOffset)
+	// Without the WAL, a lost first segment cannot be distinguished from a trimmed one.
+	replayed, hasReplayed := manifest.Extents[store.ReplayedGeneration]
+	isStartConfirmed := !hasReplayed || replayed.End.Byte > 0
 	for generation, extent := range manifest.Extents {
 		if extent.End.Offset <= gapEnd {
 			gapStart = max(gapStart, extent.End.Offset)
-		} else if generation < store.FirstRunGeneration && gapEnd == firstOffset && extent.Start.Offset == firstOffset {
+		} else if isStartConfirmed && generation < store.FirstRunGeneration &&
+			gapEnd == firstOffset && extent.Start.Offset == firstOffset {
 			return 0, nil // Retention has removed the earlier offsets.
 		}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -70,4 +71,18 @@ func TestArchiveOfATornStoreReturnsEveryIntactRecord(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestArchiveWithoutAWALCountsTheOffsetsOfALostFirstSegment(t *testing.T) {
+	fs, _ := writeUnsyncedStore(t, 8192)
+	require.NoError(t, fs.Remove(fmt.Sprintf("%s/%x-0-0-0-0-0.seg", storePath, uint64(testLog))))
+	archives, err := archive.OpenDirectory(fs, "/archives")
+	require.NoError(t, err)
+	require.NoError(t, archives.Create(archive.Origin{Log: testLog, SharedOffset: 10}, startNode(t, fs).Engine))
+	records, err := archives.ReadRecords(archive.FormatID(testLog, 0), 0)
+	require.NoError(t, err)
+	require.Greater(t, records[0].Offset, uint64(10))
+	missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
+	require.NoError(t, err)
+	require.Equal(t, records[0].Offset-10, missingCount)
 }
