@@ -16,3 +16,4 @@ a majority confirms, which a forced deletion never required. The command still w
 erases its replica if a deletion without `--force` has already marked the log.
 
 **Test.** `TestForcedDeletionSetsNoMarkAtClusterVersion2`.
+`TestForcedDeletionThroughAReleasedNodeLeavesAnArchive` shows the first limit with the binary of v0.2.0, as an expected failure (older-nodes).

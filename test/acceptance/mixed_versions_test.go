@@ -15,9 +15,10 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
-// mixedCluster has three nodes and one log. The first nodes run v0.1.0.
+// mixedCluster has three nodes and one log. The first nodes run a released version.
 type mixedCluster struct {
 	*devcluster.Cluster
 	t          *testing.T
@@ -104,4 +105,29 @@ func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T
 	messages, err := os.ReadFile(c.Nodes[0].LogPath)
 	require.NoError(t, err)
 	require.Contains(t, string(messages), "a replica cannot start")
+}
+
+func TestForcedDeletionThroughAReleasedNodeLeavesAnArchive(t *testing.T) {
+	c := startMixedCluster(t, buildCommit(t, secondReleaseCommit), 1)
+	released, upgraded := c.Nodes[0], c.Nodes[1]
+	runner := newRepositoryRunner(t, ".", "WEIR_CA_CERT="+c.AuthorityPath, "WEIR_TOKEN_FILE="+c.TokenPath, "WEIR_TOKEN=")
+	runThrough := func(node *devcluster.Node, arguments ...string) string {
+		return runner.requireSuccess(node.Command[0], append(arguments, "--servers", node.Address)...)
+	}
+	for _, node := range c.Nodes {
+		require.NoError(t, node.WaitUntilReady(t.Context()))
+	}
+	runThrough(upgraded, "log", "create", "refunds")
+	_, err := c.client.AppendBatch(t.Context(), "refunds", client.Batch{Records: []client.Record{{Value: []byte("a")}}})
+	require.NoError(t, err)
+	c.verify()
+
+	runThrough(released, "log", "delete", "payments", "--force", "--yes")
+	// The archive of this later deletion shows that the released node has applied both, and reports its archives.
+	runThrough(upgraded, "log", "delete", "refunds", "--force", "--yes")
+	archives := runThrough(released, "archive", "list")
+	require.Regexp(t, released.Name+" +refunds +forced-deletion", archives)
+	knownbug.ExpectFailure(t, "older-nodes", func(t require.TestingT) {
+		require.Regexp(t, released.Name+" +payments +forced-deletion", archives)
+	})
 }
