@@ -1,4 +1,4 @@
-# durability-3: a catch-up overwrites the last intact copy of a record
+# durability-3: a catch-up overwrites the last intact copy of a record (open)
 
 Found by the fixer of [durability-1](bug-durability-1-last-copy-in-an-import.md), in 20 of 20 runs in virtual time and in the one run on real
 processes. A node loses its WAL and has a damaged frame in its last segment. A later record is damaged on both other replicas. After the
@@ -24,27 +24,24 @@ Opening the store up to its last run was rejected: a foreign run would then join
 Such a log reads its last segment once more, and fetches the range of its runs twice. That includes a new replica whose first snapshot a
 power loss has torn.
 
-## The catch-up by entries
+## What remains
 
-Applied entries overwrote runs without that check. That needs a leader whose WAL holds the whole log, usually for 10 s after the log's
-creation. A complete catch-up rewrites the frames intact. If a partition interrupted it after a flush whose padding had overwritten
-the frame, the other replicas compacted their WALs, and no segment had the record.
+Applied entries overwrite runs without the check. That needs a leader whose WAL holds the whole log, usually for 10 s after the log's
+creation. A complete catch-up rewrites the frames intact (`TestCatchUpByEntriesRewritesTheOnlyIntactCopy`). If a partition interrupts
+it after a flush whose padding has overwritten the frame, the other replicas compact their WALs, and no segment has the record
+(`TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy`, an expected failure).
 
-A learner with an empty log and unlinked runs now refuses all appends, and pulls a snapshot, whose import has the check. Its target is
-the commit index of a leader that has committed in its term, so that no source can end before the runs. The leader needs no change, so it may be of
-v0.2.0. A voter takes entries as before, because the leader may commit nothing without it. A node that has lost its WAL always joins as a learner.
+Delaying the apply until the follower's WAL covers the runs could exhaust its credit, and would never end for a
+foreign run.
 
-Rejected without an implementation:
+## A fix that was undone (imports-1)
 
-- Delaying the apply until the follower's WAL covers the runs could exhaust its credit, and would never end for a foreign run.
-- Keeping the file's content in place of the padding would not save later segments, and a restart with a checkpoint would forget the runs.
-
-It costs such a learner the transfer of a snapshot. If a frame is damaged in the stores of all replicas, the learner now waits, as it did
-after a compaction, although the leader's WAL still has that record for some seconds.
+With 226e67a, a learner with an empty log and unlinked runs refused entries and pulled a snapshot, whose import has the check. The test above then passed.
+The independent test of that fix damaged the same frame in all three stores of a new log, and removed a follower's WAL. Without the fix, the entries rewrote
+the frame and the others were repaired from it. With it, no store could supply the snapshot, the WALs were compacted, and the record was lost.
+That needs no interruption, so the old bug was not worse. Taking entries when no source can supply the snapshot was not tried.
 
 ## Tests
 
 `TestOnlyIntactCopyAfterDamageInAnInheritedStoreIsKept`, `TestOnlyIntactCopyAfterAGapInAnInheritedStoreIsKept`,
 `TestNewReplicaKeepsTheSegmentsAfterAGapUntilAPeerSendsFrames` and `TestUnlinkedFramesAreReleasedOnceSourcesReachTheLeadersEnd`.
-For entries, `TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy`, `TestLearnerThatNeedsAFirstSnapshotTakesNoEntryBeforeIt` and
-`TestFirstSnapshotDependsOnTheLeadersState`.

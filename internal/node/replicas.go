@@ -116,9 +116,6 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 			return
 		}
 		config.Keys = keys
-		// Only an import checks that other replicas have the unlinked frames before it overwrites them.
-		config.NeedsFirstSnapshot = config.Checkpoint.Index == 0 && len(config.Entries) == 0 &&
-			n.engine.MayHaveUnlinkedFrames(spec.Log)
 		hosted.Start(config, finish)
 	})
 }

@@ -19,8 +19,6 @@ type followingState struct {
 	// verified is the index up to which the log is known to equal the leader's.
 	verified     uint64
 	leaderCommit uint64
-	// firstSnapshotIndex is the target of requestFirstSnapshot, or 0.
-	firstSnapshotIndex uint64
 
 	// acknowledged is the index in the newest response, and epoch that of the newest accepted append.
 	acknowledged, epoch uint64
@@ -137,10 +135,6 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 func (r *Raft) handleAppend(m *Message) {
 	f := &r.following
 	f.useReserve, f.isOutsideCommitQuorum = m.Flags.Has(FlagUseReserve), m.Flags.Has(FlagDeferrable)
-	if r.isAwaitingFirstSnapshot(m) {
-		r.requestFirstSnapshot(m)
-		return
-	}
 	// An earlier leader's target may be higher than anything that the remaining replicas have applied.
 	if m.RecoveryIndex > 0 {
 		r.recovery = SnapshotRequest{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
@@ -194,26 +188,6 @@ func (r *Raft) handleAppend(m *Message) {
 	}
 	// A probe is answered without waiting for entry writes, so that a slow disk is not taken for silence.
 	f.isResponsePending = f.isResponsePending || count == 0
-}
-
-// isAwaitingFirstSnapshot reports whether Config.NeedsFirstSnapshot applies to m. It does not apply to a voter, without
-// which the leader might never commit an entry.
-func (r *Raft) isAwaitingFirstSnapshot(m *Message) bool {
-	return r.needsFirstSnapshot && r.log.last == 0 &&
-		!r.configuration().IsVoter(r.id) && r.vote == 0 && !m.Flags.Has(FlagUrgent)
-}
-
-// requestFirstSnapshot refuses m, and asks for a snapshot of all entries that were committed before this replica started.
-// Only a leader that has committed in its term knows them. A refused probe makes the leader wait for its probe timer.
-func (r *Raft) requestFirstSnapshot(m *Message) {
-	f := &r.following
-	if f.firstSnapshotIndex == 0 && !m.Flags.Has(FlagUseReserve) {
-		f.firstSnapshotIndex = m.Commit
-	}
-	if f.firstSnapshotIndex > 0 {
-		r.recovery = SnapshotRequest{TargetIndex: max(f.firstSnapshotIndex, m.RecoveryIndex)}
-	}
-	r.rejectAppend(m, 0)
 }
 
 // computeCredit returns how much the log may hold beyond index, including what it already holds there.

@@ -35,8 +35,6 @@ type Raft struct {
 	voteFloor          Position
 	// isLossAccepted is Config.IsLossAccepted.
 	isLossAccepted bool
-	// needsFirstSnapshot is Config.NeedsFirstSnapshot.
-	needsFirstSnapshot bool
 	// isRestarted is true until this process has led, or has durably stored all that a leader has committed.
 	isRestarted bool
 	// divergence is nil unless isDiverged.
@@ -81,7 +79,6 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 		term: config.HardState.Term, vote: config.HardState.Vote, isRollbackPossible: config.IsRollbackPossible,
 		scratch: cmp.Or(config.Scratch, &Scratch{}), snapshotIndex: config.Snapshot.Index,
 		voteFloor: config.VoteFloor, isLossAccepted: config.IsLossAccepted, isRestarted: true,
-		needsFirstSnapshot: config.NeedsFirstSnapshot,
 	}
 	r.random.Seed(config.Seed^uint64(config.Log)*0x9e3779b97f4a7c15, uint64(config.ID))
 	r.log.reset(config.Snapshot)

@@ -252,6 +252,4 @@ type Config struct {
 	// IsLossAccepted lets the replica win a unanimous election although every copy of a committed entry may be lost.
 	// Without it, such a log has no leader until ForceSoleVoter. Only simulations set it: no client learns of the loss.
 	IsLossAccepted bool
-	// NeedsFirstSnapshot makes a learner with an empty log catch up by a snapshot, even if the leader has all entries.
-	NeedsFirstSnapshot bool
 }

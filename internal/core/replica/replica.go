@@ -48,8 +48,6 @@ type Config struct {
 	VoteFloor raft.Position
 	// IsLossAccepted is raft.Config.IsLossAccepted.
 	IsLossAccepted bool
-	// NeedsFirstSnapshot is raft.Config.NeedsFirstSnapshot.
-	NeedsFirstSnapshot bool
 	// Diverged starts the replica as after MarkDiverged.
 	Diverged bool
 	// RaftOptions overrides the defaults of the consensus core.
@@ -129,7 +127,7 @@ func New(config Config, host Host) (*Replica, error) {
 	core, err := raft.New(host.Now(), raft.Config{
 		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
 		HardState: config.HardState, Snapshot: config.Checkpoint.ToSnapshot(), Entries: config.Entries,
-		VoteFloor: config.VoteFloor, IsLossAccepted: config.IsLossAccepted, NeedsFirstSnapshot: config.NeedsFirstSnapshot,
+		VoteFloor: config.VoteFloor, IsLossAccepted: config.IsLossAccepted,
 	}, (*coreHost)(r))
 	if err != nil {
 		return nil, fmt.Errorf("start replica=%v of log=%d: %w", config.ID, config.Log, err)

@@ -101,17 +101,6 @@ func (l *appliedLog) hasUnlinkedFrames() (bool, error) {
 	return l.mayHaveUnlinkedFrames, nil
 }
 
-// MayHaveUnlinkedFrames is false only if no Import of log id can return an UnlinkedFramesError. It blocks on disk.
-func (e *Engine) MayHaveUnlinkedFrames(id ids.LogID) (hasUnlinked bool) {
-	e.openSlots <- struct{}{}
-	defer func() { <-e.openSlots }()
-	err := e.receive(id, func(log *appliedLog) (err error) {
-		hasUnlinked, err = log.hasUnlinkedFrames()
-		return err
-	})
-	return hasUnlinked || err != nil
-}
-
 // ReleaseUnlinkedFrames lets imports overwrite the frames of an UnlinkedFramesError.
 func (im *importer) ReleaseUnlinkedFrames(id ids.LogID) error {
 	return im.receive(id, func(log *appliedLog) error {
