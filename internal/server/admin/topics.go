@@ -68,7 +68,7 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 	}
 	var logs []*catalog.Log
 	err := s.updateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, err error) {
-		if first := state.FindPartition(request.KafkaTopic, 0); first == nil || first.Name != request.Name {
+		if first := state.FindPartition(request.KafkaTopic, 0); first == nil || first.Name != request.Name || first.Deleting {
 			return delta, fmt.Errorf("%w: %q with kafka_topic=%q", catalog.ErrLogNotFound, request.Name, request.KafkaTopic)
 		}
 		logs = state.ListTopicLogs(request.KafkaTopic)

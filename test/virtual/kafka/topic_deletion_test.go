@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 func TestDeletionBesideAnExtensionLeavesNoLog(t *testing.T) {
@@ -79,5 +80,21 @@ func TestFetchByIDReachesNoLaterTopic(t *testing.T) {
 		requireCode(t, nil, b.deleteTopic(topicName))
 		requireCode(t, nil, b.createTopic(topicName, 1, 3))
 		requireCode(t, kerr.UnknownTopicID, b.fetch(request).ErrorCode)
+	})
+}
+
+func TestTopicThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		requireCode(t, nil, connectBroker(t, c, c.Nodes[0]).createTopic("a", 1, 1))
+		holder := c.FindLeader("a")
+		holder.Disk.SetSpeed(disk.Speed{SyncLatency: time.Hour})
+		defer holder.Disk.SetSpeed(disk.DefaultSpeed)
+		admin := c.ListOthers(holder)[0].Admin
+		_, err := admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "a", KafkaTopic: "a"})
+		require.ErrorContains(t, err, "has begun")
+
+		request := &weirv1.UpdateLogRequest{Name: "a", KafkaTopic: "a", Confirm: true, RetentionBytes: new(uint64(1 << 30))}
+		_, err = admin.UpdateLog(t.Context(), request)
+		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, weirv1.ExtractError(err).GetCode(), "err=%v", err)
 	})
 }
