@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -38,10 +39,13 @@ func (c nodeClock) readTime() *weirv1.NodeTime {
 }
 
 // convertSendTime returns the time at which the clock read sendTimeMs, or nowMs if that is earlier. The result is
-// zero if sendTimeMs is.
+// zero if sendTimeMs is. A forwarder sends 1 for any time before the clock's start, so a key may have expired since.
 func (c nodeClock) convertSendTime(nowMs, sendTimeMs uint64) time.Time {
-	if sendTimeMs == 0 {
+	switch sendTimeMs {
+	case 0:
 		return time.Time{}
+	case 1:
+		return c.startTime.Add(-sequencer.MinKeyWindow)
 	}
 	return c.startTime.Add(time.Duration(min(sendTimeMs, nowMs)) * time.Millisecond)
 }

@@ -105,3 +105,23 @@ func TestUnaryKeyedAppendIsRefusedOnlyIfItWasSentBeforeARaise(t *testing.T) {
 		requireRecordCount(t, c, 1+len(c.Nodes))
 	})
 }
+
+func TestDelayedKeyedAppendIsRefusedByALeaderThatHasJustStarted(t *testing.T) {
+	Run(t, Options{NodeCount: 3}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(1, testLog)
+		leader := c.FindLeader(testLog)
+		forwarder := c.ListOthers(leader)[0]
+		routes, err := forwarder.Logs.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{})
+		require.NoError(t, err)
+		expireKeyAndRaiseWindow(t, c)
+		leader.Kill()
+		leader.Start()
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		request := &weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{}}, IdempotencyKey: delayedKey, SendTime: routes.NodeTime}
+		_, err = forwarder.Logs.Append(ctx, request)
+		require.Error(t, err)
+		requireRecordCount(t, c, 1)
+	})
+}
