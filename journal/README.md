@@ -226,6 +226,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
+- [imports-2: the export of an intact archive without a WAL exits with status 1 (open)](bug-imports-2-false-export-error.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
@@ -282,6 +283,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
+- [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
@@ -326,6 +328,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [restores-7: a restored node that waited for the catalog blocked its recovery](bug-restores-7-waiting-node.md)
 - [empty-send: KafkaJS resolves a send that it has not sent (open)](bug-empty-send-kafkajs.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
+- [retries-1: a leader that had just started stored a delayed keyed append again](bug-retries-1-send-time-before-start.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)

@@ -11,3 +11,9 @@ suspect, and every log waits in `possible-loss`. v0.2.0 passed one such run. Wit
 A copy that has started can vote and acknowledge under its original's ID, so that original may really lack promises, and must be suspect.
 
 **Test.** `TestCopiesOfPausedNodesLeaveTheLogsAvailable` is expected to fail.
+
+## Comparison with v0.2.0
+
+It is a regression. With two originals paused, appends succeeded afterwards in 6 of 6 runs of v0.2.0 and in 0 of 6 of c504ab0. A copy under v0.2.0 joined with a new ID and was refused.
+Now it keeps its ID and raises its WAL position, which proves the original old. Not tried: waiting at the start while the recorded address accepts TCP connections but does not answer.
+That would cover a paused process, but neither a paused VM nor a partition.

@@ -26,3 +26,8 @@ includes the growth, so the recovery resumes too late for the earlier keys.
 ## Test
 
 `TestSalvageWithoutACheckpointKeepsAnExtendedKey` passes. `TestSalvageWithoutACheckpointKeepsAKeyAfterALateExtension` is expected to fail.
+
+## An attempt that was not merged
+
+A flag on keyed appends recorded the window in the replicated state, and the first key with a higher window extended the earlier keys. The tests of this bug and of
+frames-3 then passed, except for keys from below cluster version 3 or from a store without its WAL. It changed a format, and there was no time for an independent test.

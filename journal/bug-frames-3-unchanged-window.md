@@ -26,7 +26,7 @@ Keys that were restored before the log's first `CommandExtendKeys` have no known
 
 A failed attempt recorded the window with a command that extends nothing, a second after a log's first key. With it, the move in
 `TestLeaderThatCannotSaveAFinishedMoveTrims`, whose leader's disk is full by then, never ended (14 of 14 runs; one reached term 118).
-The cause of that stall was not found.
+That was [another bug](bug-move-livelock-full-successor.md). See also the [attempt for frames-2](bug-frames-2-recovered-key-window.md).
 
 ## Cost
 

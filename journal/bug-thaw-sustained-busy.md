@@ -2,5 +2,21 @@
 
 Found by repeated runs of the scenario `thaw-on-busy-disks-leader` on a machine of 32 cores with a load of 35 to 90. It failed in 1 of 24.
 
-The cause is unknown. One hypothesis is that the burst after the failover puts the new leader's admission into Overloaded, which it then does not leave.
-No fix has been tried, and no test repeats it.
+## Cause
+
+An overloaded node admits 40 ms of its measured capacity. A publisher with a queue fills that in a few round trips, gets `busy`, and pauses for 50 ms.
+The commit rate thus stays below the measured capacity, which never rises, and the refusals keep the state. That outlasts the overload: on idle disks,
+one log with 400 appends/s of 16 KiB still had a third of them refused.
+
+## An attempt that was not merged
+
+The allowed queue shrank only while admitted appends queued, and otherwise grew at the same rate.
+
+| Runs with lasting refusals | Without | With |
+|---|---|---|
+| One publisher after an overload, in virtual time | 7 of 8 | 0 of 28 |
+| That case on real processes | 2 of 3 | 0 of 3 |
+| The scenario in virtual time, with a second node frozen for 1.2 s | 3 of 10 | 1 of 10 |
+
+In 20 cold starts on disks of 3 MB/s, the lowest goodput fell from 1,200/s to 1,187, where the test needs 1,186. Independent tests had found regressions in
+[both earlier changes of admission](bug-flakes-4-cold-start.md), and there was no time for one of this change.

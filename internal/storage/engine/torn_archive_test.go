@@ -15,10 +15,11 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // writeUnsyncedStore returns a store without a WAL whose file names are durable and whose tail is not, and its frames.
-func writeUnsyncedStore(t *testing.T, segmentBytes uint64) (fs *vfs.MemFS, frames [][]byte) {
+func writeUnsyncedStore(t *testing.T, segmentBytes uint64, finalSteps ...func(*store.Store)) (fs *vfs.MemFS, frames [][]byte) {
 	fs = vfs.NewMemFS()
 	directory, err := store.OpenDirectory(store.Options{FS: fs, Path: storePath, SegmentBytes: segmentBytes, BufferBytes: 1 << 20})
 	require.NoError(t, err)
@@ -36,6 +37,9 @@ func writeUnsyncedStore(t *testing.T, segmentBytes uint64) (fs *vfs.MemFS, frame
 		if offset == 10 {
 			require.NoError(t, written.Sync())
 		}
+	}
+	for _, step := range finalSteps {
+		step(written)
 	}
 	require.NoError(t, errors.Join(written.Flush(), directory.Sync()))
 	return fs, frames
@@ -85,4 +89,17 @@ func TestArchiveWithoutAWALCountsTheOffsetsOfALostFirstSegment(t *testing.T) {
 	missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
 	require.NoError(t, err)
 	require.Equal(t, records[0].Offset-10, missingCount)
+}
+
+func TestArchiveWithoutAWALReportsNoTrimmedOffsetAsMissing(t *testing.T) {
+	fs, _ := writeUnsyncedStore(t, 8192, func(written *store.Store) {
+		require.NoError(t, written.Sync())
+		require.NoError(t, written.RemoveBefore(written.PlanTrim(50)))
+	})
+	archives, err := archive.OpenDirectory(fs, "/archives")
+	require.NoError(t, err)
+	require.NoError(t, archives.Create(archive.Origin{Log: testLog}, startNode(t, fs).Engine))
+	missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "imports-2", func(t require.TestingT) { require.Zero(t, missingCount) })
 }
