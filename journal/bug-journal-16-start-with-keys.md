@@ -14,6 +14,9 @@ Three nodes lost power in virtual time, and restarted on slow disks. Seconds unt
 Keys add 13 to 14%. These disks have [no page cache](bug-journal-28-no-page-cache.md) and miss the target without keys too, so neither case
 isolates the bug.
 
+Nor does one node with 2,000 logs and 390 MB, idle for 30 s before the loss, on a disk of 125 MB/s and 10,000 requests/s. It took 12.8 s with keys, but 8.2 s
+without, and 6.2 s with neither keys nor a limit on requests.
+
 ## Cause
 
 A replica with a live key starts only after `loadKeys` has scanned the frames whose index was in memory.

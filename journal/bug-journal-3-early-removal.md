@@ -25,3 +25,5 @@ with records of about 100 bytes. Every node was asked for all first offsets each
 
 A fault delays an acknowledgement, and retention counts from the timestamp, which only the second run recorded. No removed record's timestamp preceded its scheduled send time.
 So correct retention alone produces the original symptom, and no early removal was seen. Nothing was changed, and there is no case for an expected failure.
+
+In the second run with 2,000 partitions, one of the six nodes ended about 14 s after its start, without a message. Its exit status was not recorded, and the cause is unknown.

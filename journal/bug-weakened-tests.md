@@ -28,6 +28,9 @@ It twice had 15 to 20 elections on a loaded machine. 45 runs had none: 15 on a b
 and 6 with a sudden burst of 48 loops on two cores. Stopping one node for 300 ms gave 11 elections in both of two runs. So the likely cause is a pause
 above the 200 ms of `failureDelay` while the nodes do not both count as starved. Peers cannot tell that from a freeze, which must cost at most 400 ms.
 
+In virtual time the scenario has no election. In three runs each, it had none with a node frozen
+for 100 ms, one disk stalled for 500 ms, or all disks for 900 ms. A freeze of 300 ms caused elections in all three, as intended, so it is no expected failure.
+
 ## uneven-load (open)
 
 On 60 nodes with a Zipf load, the busiest has 1.51 times the mean replica load, and the idlest leader 0.79 of the mean. The busiest log alone is
