@@ -341,6 +341,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail (open)](bug-seed-failures.md)
+- [ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-1-renewed-send-time.md)
+- [ledger-2: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-2-refused-for-a-whole-term.md)
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)

@@ -18,7 +18,7 @@ Rejected without an implementation: the times of changes in each node's catalog.
 ## Cost
 
 - A keyed append that is over 1 s old, and older than the leader's term or the raise, gets busy. The Go client repeats it.
-- A keyed unary append with `send_time` is forwarded by a unary call, and its delay counts twice against its timeout.
+- A keyed unary append with `send_time` is forwarded by a unary call, and its age counts twice against its timeout.
 - A leader or forwarding node of v0.2.0 keeps the bug.
 
 ## Tests

@@ -125,3 +125,58 @@ func TestDelayedKeyedAppendIsRefusedByALeaderThatHasJustStarted(t *testing.T) {
 		requireRecordCount(t, c, 1)
 	})
 }
+
+// appendWithSendTime sends an append with delayedKey to node, and returns its error code and duration.
+func appendWithSendTime(t *testing.T, node *Node, sendTime *weirv1.NodeTime) (weirv1.ErrorCode, time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	startTime := time.Now()
+	_, err := node.Logs.Append(ctx,
+		&weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{}}, IdempotencyKey: delayedKey, SendTime: sendTime})
+	return weirv1.ExtractError(err).GetCode(), time.Since(startTime)
+}
+
+func fetchNodeTime(t *testing.T, node *Node) *weirv1.NodeTime {
+	routes, err := node.Logs.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{})
+	require.NoError(t, err)
+	return routes.NodeTime
+}
+
+func TestRetriesOfAForwarderKeepTheSendTimeOfAKeyedAppend(t *testing.T) {
+	Run(t, Options{NodeCount: 3}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(1, testLog)
+		leader := c.FindLeader(testLog)
+		forwarder := c.ListOthers(leader)[0]
+		sendTime := fetchNodeTime(t, forwarder)
+		expireKeyAndRaiseWindow(t, c)
+		leader.SetFrozen(true)
+		time.AfterFunc(10*time.Second, func() { leader.SetFrozen(false) })
+
+		code, _ := appendWithSendTime(t, forwarder, sendTime)
+		require.Contains(t, []weirv1.ErrorCode{weirv1.ErrorCode_ERROR_CODE_BUSY, weirv1.ErrorCode_ERROR_CODE_TIMEOUT}, code)
+		requireRecordCount(t, c, 1)
+	})
+}
+
+func TestKeyedAppendFromBeforeALongElectionEndsWithThatElection(t *testing.T) {
+	Run(t, Options{NodeCount: 3}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, testLog)
+		leader := c.FindLeader(testLog)
+		followers := c.ListOthers(leader)
+		forwarder, outdated := followers[0], followers[1]
+		// Only the forwarder can win the election. Its append also gives it a reading of the leader's clock.
+		outdated.Kill()
+		_, err := forwarder.Logs.Append(t.Context(), &weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{}}})
+		require.NoError(t, err)
+		sendTime := fetchNodeTime(t, forwarder)
+		leader.SetFrozen(true)
+		time.AfterFunc(1500*time.Millisecond, outdated.Start)
+
+		_, duration := appendWithSendTime(t, forwarder, sendTime)
+		require.Less(t, duration, 10*time.Second)
+		code, _ := appendWithSendTime(t, forwarder, fetchNodeTime(t, forwarder))
+		require.Zero(t, code, "a repeat with a new send time must succeed")
+		leader.SetFrozen(false)
+		requireRecordCount(t, c, 2)
+	})
+}

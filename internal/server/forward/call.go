@@ -13,6 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/security"
@@ -81,8 +82,18 @@ type Call[Response any] struct {
 	makeIdempotent func(ids.LogID) bool
 	// setSendTime, if not nil, receives the leader's time before each forwarded attempt.
 	setSendTime func(*weirv1.NodeTime)
+	// keyedSendTime is when the client sent an append with an idempotency key. It is zero if that is unknown.
+	keyedSendTime time.Time
 	// sendOnStream, if not nil, is tried before CallRemote in the first attempt. See appendStream.sendAppend.
 	sendOnStream func(context.Context, *appendStream, ids.LogID) (Response, error)
+}
+
+// computeKeyedAge returns the time since keyedSendTime, or 0 without one.
+func (c Call[Response]) computeKeyedAge() time.Duration {
+	if c.keyedSendTime.IsZero() {
+		return 0
+	}
+	return time.Since(c.keyedSendTime)
 }
 
 // Read runs a call that has no effect. ctx must have a deadline.
@@ -106,8 +117,9 @@ func (c Call[Response]) run(ctx context.Context, f *Forwarder) (Response, error)
 			mayBeStored = c.isWrite
 		case !mayBeStored || err == nil || weirv1.IsDecision(code):
 			return response, err
-		case code != weirv1.ErrorCode_ERROR_CODE_BUSY:
-			// A refusal of this attempt says nothing about the earlier one.
+		case code != weirv1.ErrorCode_ERROR_CODE_BUSY || c.computeKeyedAge() >= sequencer.MinKeyWindow:
+			// A refusal of this attempt says nothing about the earlier one. A new leader refuses a keyed append of that
+			// age for its whole term, so the client must repeat it with a new send time.
 			return response, newTimeoutError("outcome unknown: an attempt got no answer, and the next one failed: %v",
 				err)
 		}

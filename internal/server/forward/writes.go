@@ -18,17 +18,16 @@ func Append(
 	var pooled *pooledProducer
 	call.isWrite = true
 	// Only the leader can tell whether a key may have expired during the delay between the client and this node.
-	var delayMs uint64
-	if request.IdempotencyKey != "" && !clientSendTime.IsZero() {
-		delayMs = uint64(time.Since(clientSendTime).Milliseconds())
+	if request.IdempotencyKey != "" {
+		call.keyedSendTime = clientSendTime
 	}
 	call.setSendTime = func(sendTime *weirv1.NodeTime) {
 		if sendTime != nil {
-			sendTime.ElapsedMs -= min(delayMs, sendTime.ElapsedMs-1) // No reading is 0.
+			sendTime.ElapsedMs -= min(uint64(call.computeKeyedAge().Milliseconds()), sendTime.ElapsedMs-1) // No reading is 0.
 		}
 		request.SendTime = sendTime
 	}
-	if delayMs == 0 {
+	if call.keyedSendTime.IsZero() {
 		call.sendOnStream = func(ctx context.Context, stream *appendStream, log ids.LogID) (*weirv1.AppendResponse, error) {
 			return stream.sendAppend(ctx, log, request)
 		}
