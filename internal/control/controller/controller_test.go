@@ -241,6 +241,25 @@ func TestShrinkingLogRemovesUnreachableNodesFirst(t *testing.T) {
 	}
 }
 
+// The replicas of an idle log are caught up even on a full disk.
+func TestShrinkingLogRemovesUnhealthyNodesFirst(t *testing.T) {
+	for index := range 5 {
+		m := newModel(t, 5, 1, 1)
+		setReplicaCount := func(replicaCount int) *catalog.Log {
+			log := *m.state.Logs()[0]
+			log.ReplicaCount = replicaCount
+			m.state = m.state.Apply(&catalog.Delta{PutLogs: []catalog.Log{log}})
+			m.run(3 * time.Second)
+			return m.state.Log(log.ID)
+		}
+		nodes := setReplicaCount(5).VoterNodes()
+		nodes = slices.Concat(nodes[index:], nodes[:index])
+		m.slow[nodes[0]], m.slow[nodes[1]] = true, true
+		m.run(time.Second)
+		require.ElementsMatch(t, nodes[2:], setReplicaCount(3).VoterNodes())
+	}
+}
+
 func TestPausedReplicasLeaveOnlyAnUnhealthyNode(t *testing.T) {
 	m := newModel(t, 4, 1, 40)
 	m.paused[2] = true

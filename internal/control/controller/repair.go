@@ -117,10 +117,15 @@ func (p *replicaPlanner) listDrainedNodes(excluded []ids.NodeID) (drained []ids.
 	return drained
 }
 
-// chooseRemoval prefers a voter that is not caught up, so that a smaller log keeps its best replicas.
+// chooseRemoval prefers a voter that is not caught up or not healthy, so that a smaller log keeps its best replicas.
 func (p *replicaPlanner) chooseRemoval(log *logHistory, members []ids.NodeID) ids.NodeID {
 	for _, node := range members {
 		if !log.isCurrent(log.ReplicaOn(node)) {
+			return node
+		}
+	}
+	for _, node := range members {
+		if !p.getNode(node).isHealthy {
 			return node
 		}
 	}
