@@ -344,6 +344,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-1-renewed-send-time.md)
 - [ledger-2: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-2-refused-for-a-whole-term.md)
 - [ledger-3: a shrink kept the replicas on full disks (fixed)](bug-ledger-3-shrink-onto-full-disks.md)
+- [vault-1: a recovery passed over the longest history if it ended in another log's block (fixed)](bug-vault-1-foreign-last-block.md)
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)

@@ -7,7 +7,7 @@
   is not open dropped that answer. It now sends it.
 - **A worse case**, found by the fixer: if the foreign block had more records than the whole log, the recovery succeeded and served the foreign records.
   The log's own frames had lower offsets, so they were no run, and the store looked like the longest one with a torn tail.
-  The offsets of a first segment's first run now exclude no later run, because that file has no trimmed frames. The store then ends with its own frames, and is repaired.
+  The offsets of a first run [within the first 4 KiB](bug-vault-1-foreign-last-block.md) now exclude no later run, because that file has no trimmed frames. The store then ends with its own frames, and is repaired.
   If a survivor without a checkpoint still ends before further data, the recovery compares its first frame with those of the other nodes, and refuses if only other ones answer.
 - **Failed attempt:** ignoring the first run's timestamps too repaired every case, but failed `TestOlderFrameOfAnotherLogIsNoRun`. A newer foreign block
   before the log's frames leaves the same file as the log's frames before older foreign ones.

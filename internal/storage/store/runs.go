@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // FirstRunGeneration and all higher generations name the copies of unlinked runs in an archive.
@@ -45,8 +47,9 @@ func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
 		if end != start {
 			runs = append(runs, Run{Extent{Start: start, End: end}, segmentStart})
 		}
-		if start.Byte == 0 {
-			// These frames may be of another log, so their offsets exclude no run. A first segment has no trimmed frames.
+		if start.Byte == 0 && end.Byte <= vfs.BlockBytes {
+			// A misdirected write may have put this block here, so its offsets exclude no run. A first segment has no
+			// trimmed frames.
 			linkedEnd.Timestamp = end.Timestamp
 		} else if start == from {
 			linkedEnd = end

@@ -97,6 +97,18 @@ func TestOlderFrameOfAnotherLogIsNoRun(t *testing.T) {
 	require.Empty(t, listUnlinkedExtents(t, s))
 }
 
+func TestNewerLastBlockOfAShorterLogIsNoRun(t *testing.T) {
+	var data []byte
+	var end Position
+	for len(data) <= 2*vfs.BlockBytes {
+		data, end = AppendFrame(data, end, Batch{Timestamp: 1, RecordCount: 1, Records: []byte("own")})
+	}
+	data = append(data[:2*vfs.BlockBytes], buildTwoFrames(2, []byte("foreign"))...)
+	s, inspectedEnd := openWithoutCheckpoint(t, Position{}, data)
+	require.Equal(t, end.Offset-1, inspectedEnd.Offset)
+	require.Empty(t, listUnlinkedExtents(t, s))
+}
+
 func TestFrameInsideADamagedRecordWithAnIntactHeaderIsNoRun(t *testing.T) {
 	data := buildTwoFrames(0, buildTwoFrames(0, []byte("inner")))
 	data[frameHeaderSize] ^= 1
