@@ -80,8 +80,9 @@ type intervalCounters struct {
 	committedBytes                      int64
 	startedBytes                        [ClassCount]int64
 	// drainedBytes is the fall of Scheduler.pacedBytes.
-	drainedBytes      float64
-	peakInFlightBytes int64
+	drainedBytes float64
+	// inFlightByteSeconds is the integral of Scheduler.inFlightBytes over time.
+	inFlightByteSeconds float64
 }
 
 // ClassStats holds the totals of a class's granted requests.
@@ -248,6 +249,7 @@ func (s *Scheduler) advanceClock() time.Time {
 	drainedBytes := min(s.pacedBytes+burstBytes, s.controller.windowBytes*float64(now.Sub(s.now))/float64(pacingInterval))
 	s.pacedBytes -= drainedBytes
 	s.interval.drainedBytes += drainedBytes
+	s.interval.inFlightByteSeconds += float64(s.inFlightBytes) * now.Sub(s.now).Seconds()
 	for class := range ClassCount {
 		state := &s.classes[class]
 		earnedBytes := policies[class].minRate * now.Sub(s.now).Seconds()
@@ -270,7 +272,7 @@ func (s *Scheduler) maybeEndInterval() {
 	}
 	o.walRate = float64(s.interval.committedBytes) / o.duration.Seconds()
 	o.windowRate = s.interval.drainedBytes / o.duration.Seconds()
-	o.usedBytes = max(o.windowRate*pacingInterval.Seconds(), float64(s.interval.peakInFlightBytes))
+	o.usedBytes = max(o.windowRate*pacingInterval.Seconds(), s.interval.inFlightByteSeconds/o.duration.Seconds())
 	s.controller.adjustWindow(o)
 
 	pressure := 0.0
@@ -278,7 +280,7 @@ func (s *Scheduler) maybeEndInterval() {
 		pressure = s.applyBacklog
 	}
 	s.pressure += computeGain(o.duration, pressureTimeConstant) * (pressure - s.pressure)
-	s.interval = intervalCounters{startTime: s.now, peakInFlightBytes: s.inFlightBytes}
+	s.interval = intervalCounters{startTime: s.now}
 }
 
 // dispatchRequests grants every request that may start, and sets the timer if any remains.
@@ -350,7 +352,6 @@ func (s *Scheduler) grantInWindow(class Class) {
 	state.inFlightBytes += sizeBytes
 	s.inFlightBytes += sizeBytes
 	s.pacedBytes += float64(sizeBytes)
-	s.interval.peakInFlightBytes = max(s.interval.peakInFlightBytes, s.inFlightBytes)
 	s.grantRequest(state, 0, stateInWindow)
 }
 
