@@ -241,3 +241,53 @@ func TestUnusedWindowStaysAtRestWindowBytes(t *testing.T) {
 	}
 	require.InDelta(t, restWindowBytes, c.windowBytes, 0)
 }
+
+func TestShortBurstsLeaveNoLargeWindowToNewConsumer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		const burstRequestCount = 4
+		runOperation := func() error {
+			time.Sleep(time.Millisecond / 2)
+			return nil
+		}
+		for range 100 {
+			// An empty commit earns no minimum share, so every request enters the window.
+			require.NoError(t, s.RunCommit(0, runOperation, runOperation))
+			var requests []*Request
+			for range burstRequestCount {
+				requests = append(requests, s.Submit(Apply, minRequestBytes))
+			}
+			time.Sleep(time.Millisecond)
+			for _, request := range requests {
+				<-request.Granted()
+				request.Finish()
+			}
+			time.Sleep(controlInterval - 2*time.Millisecond)
+		}
+		grantedCount := 0
+		for range 16 {
+			request := s.Submit(ClientRead, minRequestBytes)
+			defer request.Finish()
+			if request.IsGranted() {
+				grantedCount++
+			}
+		}
+		require.Positive(t, grantedCount)
+		require.Less(t, grantedCount, burstRequestCount, "the disk has never sustained burstRequestCount requests")
+	})
+}
+
+func TestLatencyOfBusyDiskStaysNearTargetAfterProbes(t *testing.T) {
+	const bytesPerSecond, appendShare, baseline = 250 * megabyte, 0.85, 15 * time.Millisecond
+	c := windowController{windowBytes: restWindowBytes, baseline: baseline}
+	latency, longest := baseline, baseline
+	for elapsed := time.Duration(0); elapsed < 4*probeInterval; elapsed += latency {
+		// A commit waits for one window, and for the appends that arrived during the previous commit.
+		seconds := appendShare*latency.Seconds() + c.windowBytes/bytesPerSecond
+		latency = max(time.Duration(seconds*float64(time.Second)), baseline)
+		longest = max(longest, latency)
+		c.adjustWindow(observation{duration: latency, latency: latency, usedBytes: c.windowBytes})
+	}
+	require.GreaterOrEqual(t, longest, c.computeTarget())
+	require.Less(t, longest, c.computeTarget()*115/100)
+}

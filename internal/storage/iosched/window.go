@@ -43,7 +43,8 @@ type observation struct {
 	latency time.Duration
 	// idleDuration is the time since the last group commit ended.
 	idleDuration time.Duration
-	// usedBytes is the smallest window that would have allowed the same grants.
+	// usedBytes is the smallest window that would have allowed the same grants, had they been spread evenly. A short
+	// peak of bytes in flight does not show that the disk can sustain it.
 	usedBytes float64
 	// walRate and windowRate are the bytes per second of group commits, and of grants in the window.
 	walRate, windowRate float64
@@ -61,6 +62,8 @@ type windowController struct {
 	lowDuration time.Duration
 	// probeAge is the time since the last probe.
 	probeAge time.Duration
+	// previousLatency is that of the last observation that had a group commit.
+	previousLatency time.Duration
 }
 
 func (c *windowController) computeTarget() time.Duration {
@@ -83,6 +86,8 @@ func (c *windowController) adjustWindow(o observation) {
 		c.adjustBaseline(o)
 		// The latency of a saturated disk is proportional to the window. The root halves the gain, which damps noise.
 		factor = min(factor, math.Sqrt(float64(c.computeTarget())/float64(o.latency)))
+		factor *= c.computeDamping(o.latency)
+		c.previousLatency = o.latency
 	}
 	c.probeAge += o.duration
 	if c.probeAge >= probeInterval && c.computeTarget() > minTargetLatency {
@@ -93,6 +98,16 @@ func (c *windowController) adjustWindow(o observation) {
 	testedBytes := min(c.windowBytes, max(2*o.usedBytes, restWindowBytes))
 	nextBytes := min(testedBytes*factor, max(2*o.usedBytes*maxGrowthFactor, restWindowBytes))
 	c.windowBytes = min(max(nextBytes, c.computeFloorBytes()), maxWindowBytes)
+}
+
+// computeDamping returns a factor for the window that opposes the change from previousLatency to latency. On a busy
+// disk each group commit lengthens the next, so the latency follows the window only after several, and an undamped
+// window overshoots. At minTargetLatency those commits fit in one control interval, and the change is only noise.
+func (c *windowController) computeDamping(latency time.Duration) float64 {
+	if c.previousLatency == 0 || c.computeTarget() == minTargetLatency {
+		return 1
+	}
+	return min(max(math.Sqrt(float64(c.previousLatency)/float64(latency)), 1/maxGrowthFactor), maxGrowthFactor)
 }
 
 // adjustBaseline raises the baseline only while the window cannot be the cause of the latency.
