@@ -350,6 +350,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
 - [skipped-response: an isolated node omits one response, and a Java producer hangs](bug-skipped-response-java-hang.md)
 - [slow-deletion: a deletion timed out beside a hung disk](bug-slow-deletion-beside-a-hung-disk.md)
+- [snapshot-commits: a snapshot delayed a busy disk's commits by up to twice their target](bug-snapshot-commits.md)
 - [space-1: damage in expired records blocks the move of a sole replica](bug-space-1-expired-damage-of-a-sole-replica.md)
 - [space-2: intact records after unrepaired damage are unreadable (partly open)](bug-space-2-records-behind-damage.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
