@@ -76,7 +76,8 @@ func (s *Server) checkIsolation(sender *call, request kmsg.Request, response kms
 			return s.checkLeaderSearch(sender, request, response)
 		}
 	case *kmsg.FindCoordinatorResponse:
-		if lacksAllCoordinators(response) && s.isIsolated(sender.node) {
+		// KafkaJS asks the next broker after an error. Its consumer stops without a restart if all close the connection.
+		if sender.mayBeLibrdkafka && lacksAllCoordinators(response) && s.isIsolated(sender.node) {
 			return errIsolated
 		}
 	}

@@ -203,17 +203,35 @@ func TestGroupFetchesOffsetsAcrossANetworkPartition(t *testing.T) {
 	})
 }
 
+// connectLibrdkafka returns a connection that has begun like one of librdkafka.
+func connectLibrdkafka(t *testing.T, c *virtual.Cluster, node *virtual.Node) broker {
+	b := connectBroker(t, c, node)
+	b.call(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "librdkafka", ClientSoftwareVersion: "2.17.0"})
+	return b
+}
+
 func TestIsolatedNodeClosesAFindCoordinatorConnection(t *testing.T) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		c.Isolate(c.Nodes[0])
 		time.Sleep(4 * time.Second)
-		connectBroker(t, c, c.Nodes[0]).requireClosure(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"})
+		connectLibrdkafka(t, c, c.Nodes[0]).requireClosure(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"})
 		batched := &kmsg.FindCoordinatorRequest{Version: 4, CoordinatorKeys: []string{"billing", "ledger"}}
-		connectBroker(t, c, c.Nodes[0]).requireClosure(batched)
+		connectLibrdkafka(t, c, c.Nodes[0]).requireClosure(batched)
 
 		const transactionKeyType = 1
 		batched.CoordinatorType = transactionKeyType
-		response := connectBroker(t, c, c.Nodes[0]).call(batched).(*kmsg.FindCoordinatorResponse)
+		response := connectLibrdkafka(t, c, c.Nodes[0]).call(batched).(*kmsg.FindCoordinatorResponse)
 		requireCode(t, kerr.UnsupportedVersion, response.Coordinators[0].ErrorCode)
+	})
+}
+
+// KafkaJS retries COORDINATOR_NOT_AVAILABLE, but its consumer stops without a restart once every broker has closed the connection.
+func TestIsolatedNodeAnswersFindCoordinatorOfKafkaJS(t *testing.T) {
+	runWithIsolatedLeader(t, func(t *testing.T, c *virtual.Cluster, isolated *virtual.Node) {
+		// KafkaJS sends ApiVersions only to its bootstrap server.
+		for _, b := range []broker{connectKafkaJS(t, c, isolated), connectBroker(t, c, isolated)} {
+			response := b.call(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"})
+			requireCode(t, kerr.CoordinatorNotAvailable, response.(*kmsg.FindCoordinatorResponse).ErrorCode)
+		}
 	})
 }
