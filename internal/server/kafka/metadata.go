@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -58,6 +59,10 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 		}
 	}
 	possibleLeaders := listPossibleLeaders(response)
+	if len(offline) > 0 {
+		// Clients send ListGroups only to the listed brokers.
+		maps.Copy(possibleLeaders, s.findPossibleCoordinators(ctx, sender.node, state, suspected))
+	}
 	for _, member := range state.Nodes() {
 		if isBroker(member) && (!offline[member.ID] || possibleLeaders[member.ID]) {
 			response.Brokers = append(response.Brokers, describeBroker(member))
@@ -66,6 +71,25 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	response.ClusterID = &state.ClusterID
 	response.ControllerID = int32(s.config.Cluster.NodeID()) // Any node serves administrative requests.
 	return response
+}
+
+// findPossibleCoordinators returns the leaders of the group logs. For a log without a known leader, it returns the suspected
+// voters if they are a majority, as listPossibleLeaders does.
+func (s *Server) findPossibleCoordinators(
+	ctx context.Context, localNode *node.Node, state *catalog.State, suspected []ids.NodeID,
+) map[ids.NodeID]bool {
+	logs := s.groups.ListLogs(state)
+	leaders := s.config.Cluster.FindLeaders(ctx, localNode, logs, suspected)
+	offline := listOfflineNodes(suspected, state, nil)
+	var groupTopic kmsg.MetadataResponseTopic
+	for _, log := range logs {
+		groupTopic.Partitions = append(groupTopic.Partitions, describePartition(state, log, leaders, offline))
+	}
+	coordinators := listPossibleLeaders(&kmsg.MetadataResponse{Topics: []kmsg.MetadataResponseTopic{groupTopic}})
+	for _, leader := range leaders {
+		coordinators[leader.Node] = true
+	}
+	return coordinators
 }
 
 func listsAllTopics(request *kmsg.MetadataRequest) bool {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -20,9 +21,10 @@ const (
 	maxConcurrentDecisions = 32
 )
 
-// ListGroups lists the groups that this node coordinates and the client may see.
+// ListGroups lists the groups that this node coordinates and the client may see. Clients join the responses of all
+// brokers, so it fails unless every group log has a coordinator.
 func (s *Service) ListGroups(
-	_ context.Context, client Client, request *kmsg.ListGroupsRequest,
+	ctx context.Context, client Client, request *kmsg.ListGroupsRequest,
 ) *kmsg.ListGroupsResponse {
 	response := &kmsg.ListGroupsResponse{}
 	if !matchesFilter(request.TypesFilter, classicGroupType) {
@@ -32,8 +34,12 @@ func (s *Service) ListGroups(
 	for _, candidate := range []phase{phaseEmpty, phaseJoining, phaseSyncing, phaseStable} {
 		isSelected[candidate] = matchesFilter(request.StatesFilter, string(candidate))
 	}
-	for _, c := range s.coordinators {
-		if localNode, _ := c.findLedLog(); localNode == nil {
+	leaders, err := s.findLogLeaders(ctx)
+	if err != nil {
+		return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
+	}
+	for index, c := range s.coordinators {
+		if localNode, _ := c.findLedLog(); localNode == nil && leaders[index] != s.config.Cluster.NodeID() {
 			continue
 		}
 		err := c.runLocked(func(context.Context) error {
@@ -51,6 +57,25 @@ func (s *Service) ListGroups(
 		}
 	}
 	return response
+}
+
+// findLogLeaders returns the leader of each group log, or 0 for an absent log. It fails if one has no leader that clients can ask.
+func (s *Service) findLogLeaders(ctx context.Context) (leaders [logCount]ids.NodeID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
+	defer cancel()
+	for index, c := range s.coordinators {
+		if s.config.Cluster.Catalog().LogByName(c.logName) == nil {
+			continue
+		}
+		if leaders[index], err = s.config.Logs.FindInternalLeader(ctx, c.logName); err != nil {
+			return leaders, err
+		}
+		leader := s.config.Cluster.Catalog().Node(leaders[index])
+		if leaders[index] != s.config.Cluster.NodeID() && (leader == nil || leader.KafkaAddress == "") {
+			return leaders, kerr.CoordinatorNotAvailable
+		}
+	}
+	return leaders, nil
 }
 
 func matchesFilter(filter []string, value string) bool {

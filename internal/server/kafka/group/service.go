@@ -130,6 +130,16 @@ func (s *Service) FindCoordinator(ctx context.Context, client Client, name strin
 	return leader, nil
 }
 
+// ListLogs returns the group logs in state. Their leaders are the coordinators.
+func (s *Service) ListLogs(state *catalog.State) (logs []*catalog.Log) {
+	for _, c := range s.coordinators {
+		if log := state.LogByName(c.logName); log != nil {
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
+
 func (s *Service) selectCoordinator(name string) *coordinator {
 	return s.coordinators[crc32.ChecksumIEEE([]byte(name))%logCount]
 }
