@@ -11,6 +11,6 @@
 - **Cost:** an isolated node cannot tell whether the others have a majority, so a listing that includes it reports an error, or takes longer. While a node suspects another, its Metadata
   response can wait a further 250 ms for the leader of a group log, and a frozen coordinator stays listed until its successor is known.
 - **Limit:** as with Kafka, a listing is not atomic. It can miss or repeat a group whose coordinator moves between the client's requests, or to a broker that the client's cached metadata lacks.
-  None of 362 listings during leader transfers did.
+  During leader transfers, 358 listings were complete and 4 reported an error.
 - **Tests:** `TestGroupIsListedThroughANodeWithoutALinkToItsCoordinator`, `TestGroupIsListedThroughANodeWithoutALinkToItsOnlyReplica`, `TestListingFailsWhileAGroupLogHasNoLeader`,
   and `TestGroupIsListedWithoutItsFormerCoordinator` for the ordinary failover.

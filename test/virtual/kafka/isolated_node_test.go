@@ -235,3 +235,27 @@ func TestIsolatedNodeAnswersFindCoordinatorOfKafkaJS(t *testing.T) {
 		}
 	})
 }
+
+// KafkaJS retries a listing that lacks a leader for about 10 s, but fails at once if the controller refuses its connection.
+func TestNewKafkaJSClientIsNotRedirectedToStoppedNodes(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		c.CreateLogs(1, "single")
+		survivor := c.FindLeader("single")
+		for _, node := range c.ListOthers(survivor) {
+			node.Kill()
+		}
+		time.Sleep(4 * time.Second)
+		response := connectKafkaJS(t, c, survivor).call(newKafkaJSMetadataRequest()).(*kmsg.MetadataResponse)
+		index := slices.IndexFunc(response.Brokers, func(listed kmsg.MetadataResponseBroker) bool {
+			return listed.NodeID == response.ControllerID
+		})
+		require.NotEqual(t, -1, index)
+		for _, node := range c.ListOthers(survivor) {
+			node.Start()
+		}
+		c.WaitUntilHealthy()
+		knownbug.ExpectFailure(t, "connect-3", func(t require.TestingT) {
+			require.Equal(t, survivor.Name, response.Brokers[index].Host)
+		})
+	})
+}
