@@ -110,6 +110,9 @@ func (n *Node) GetSuspicionDuration(peer ids.NodeID) time.Duration {
 	return time.Since(startTime.(time.Time))
 }
 
+// IsPeerAlive reports whether peer answers heartbeats. It is false for a node that shares no log with this one.
+func (n *Node) IsPeerAlive(peer ids.NodeID) bool { return n.getPeerStatus(peer).Alive }
+
 func (n *Node) getPeerStatus(peer ids.NodeID) liveness.PeerStatus { return n.monitor.Load().Peer(peer) }
 
 func (n *Node) monitorLinks() {

@@ -62,10 +62,12 @@ func (s *Service) GetNodeStatus(
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	response, err := s.callGetNodeStatus(ctx, target, request)
 	// The target may refuse new connections.
-	if hop := s.cluster.FindTunnelHop(target); err != nil && hop != 0 && hop != target && hopCount < cluster.MaxTunnelHops {
+	return s.callGetNodeStatus(ctx, target, request, func(ctx context.Context) (*weirv1.GetNodeStatusResponse, error) {
+		hop := s.cluster.FindTunnelHop(target)
+		if hop == 0 || hop == target || hopCount >= cluster.MaxTunnelHops {
+			return nil, errNoFallback
+		}
 		return s.callGetNodeStatus(withStatusRelay(ctx, target, hopCount+1), hop, request)
-	}
-	return response, err
+	})
 }

@@ -77,16 +77,6 @@ func (s *Service) queryStatus(
 	return response, err
 }
 
-func (s *Service) callGetNodeStatus(
-	ctx context.Context, id ids.NodeID, request *weirv1.GetNodeStatusRequest,
-) (*weirv1.GetNodeStatusResponse, error) {
-	client, err := s.dialNode(id)
-	if err != nil {
-		return nil, err
-	}
-	return cluster.QueryNode(ctx, client.GetNodeStatus, request)
-}
-
 func (v *survey) addResponses(responses map[ids.NodeID]*weirv1.GetNodeStatusResponse) {
 	for id, response := range responses {
 		v.nodes[id] = response.Status
