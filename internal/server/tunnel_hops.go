@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/tunnel"
 )
 
 // tunnelHopsHeader is the number of nodes that have passed a tunnel on.
@@ -36,7 +37,7 @@ func (s *logService) forwardTunnel(ctx context.Context, hop ids.NodeID, address 
 	}
 	ctx = metadata.AppendToOutgoingContext(security.ForwardToken(ctx),
 		tunnelHopsHeader, strconv.FormatUint(countTunnelHops(ctx)+1, 10))
-	stream, err := weirv1.NewLogServiceClient(connection).Tunnel(ctx)
+	stream, err := weirv1.NewLogServiceClient(connection).Tunnel(ctx, tunnel.WithoutRetry())
 	if err != nil {
 		return nil, err
 	}
