@@ -350,6 +350,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [vault-1: a recovery passed over the longest history if it ended in another log's block (fixed)](bug-vault-1-foreign-last-block.md)
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
+- [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
 - [skipped-response: an isolated node omits one response, and a Java producer hangs](bug-skipped-response-java-hang.md)

@@ -272,9 +272,11 @@ type ReplicaStatus struct {
 	// Set on a leader that cannot commit appends now: the reason, as text.
 	StallCause string `protobuf:"bytes,27,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	// Retained records are corrupt, and no other replica has supplied them. It covers what the node has found since its start.
-	HasDamage     bool `protobuf:"varint,28,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDamage bool `protobuf:"varint,28,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
+	// Set on a leader: the replica_id of each other voter that it replicates to, and whose disk is neither full nor hung.
+	WritableFollowerIds []uint64 `protobuf:"varint,29,rep,packed,name=writable_follower_ids,json=writableFollowerIds,proto3" json:"writable_follower_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -501,6 +503,13 @@ func (x *ReplicaStatus) GetHasDamage() bool {
 		return x.HasDamage
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetWritableFollowerIds() []uint64 {
+	if x != nil {
+		return x.WritableFollowerIds
+	}
+	return nil
 }
 
 // Recovery is the progress of a snapshot transfer.
@@ -4385,7 +4394,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\x9e\a\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xd2\a\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4422,7 +4431,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\vstall_cause\x18\x1b \x01(\tR\n" +
 	"stallCause\x12\x1d\n" +
 	"\n" +
-	"has_damage\x18\x1c \x01(\bR\thasDamage\"\x9d\x02\n" +
+	"has_damage\x18\x1c \x01(\bR\thasDamage\x122\n" +
+	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

@@ -94,8 +94,9 @@ type FollowerStatus struct {
 	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
 	// not account for it; see EstimateImportedBytes.
 	ImportedByte uint64
-	// IsNodeHealthy and IsDiskFull are from the last health report of the follower's node.
+	// IsNodeHealthy, IsDiskFull and FsyncDelay are from the last health report of the follower's node.
 	IsNodeHealthy, IsDiskFull bool
+	FsyncDelay                time.Duration
 }
 
 // EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
@@ -168,7 +169,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 			ID: follower.ID, State: flowStates[follower.State],
 			Suspected: !follower.Reachable, MatchIndex: follower.Match,
 			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
-			IsNodeHealthy: report.State == health.Healthy, IsDiskFull: report.IsDiskFull,
+			IsNodeHealthy: report.State == health.Healthy, IsDiskFull: report.IsDiskFull, FsyncDelay: report.FsyncDelay,
 		})
 	}
 	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }

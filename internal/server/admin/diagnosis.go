@@ -22,8 +22,11 @@ const (
 )
 
 // canWrite reports whether a replica's disk can store an append within the default deadline.
-func (b *statusBuilder) canWrite(replica *weirv1.ReplicaStatus) bool {
-	host := b.nodes[ids.ReplicaID(replica.ReplicaId).Node()]
+func (v *survey) canWrite(replica *weirv1.ReplicaStatus) bool {
+	if slices.Contains(v.confirmedFollowers[ids.LogID(replica.LogId)], replica.ReplicaId) {
+		return true
+	}
+	host := v.nodes[ids.ReplicaID(replica.ReplicaId).Node()]
 	return host.GetDiskFreeBytes() >= health.ReservedDiskBytes &&
 		fromMilliseconds(host.GetFsyncDelayMs()) < weirv1.DefaultAppendTimeout
 }

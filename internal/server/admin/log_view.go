@@ -20,11 +20,13 @@ type logView struct {
 	leader, newest *weirv1.ReplicaStatus
 	// hungNodes names the replicas' nodes whose fsyncs outlast the default timeout of an append.
 	hungNodes []string
+	// confirmedFollowers has the IDs of the unreachable replicas that count towards the quorum.
+	confirmedFollowers []uint64
 }
 
 func (v *survey) viewLog(log *catalog.Log) *logView {
 	log = cmp.Or(v.newerLogs[log.ID], log)
-	view := &logView{log: log}
+	view := &logView{log: log, confirmedFollowers: v.confirmedFollowers[log.ID]}
 	for id := range log.Replicas() {
 		status := v.replicas[replicaKey{log.ID, id}]
 		if status == nil {
@@ -79,6 +81,11 @@ func (v *logView) isFollowing(status *weirv1.ReplicaStatus) bool {
 		status.Role != string(replica.RoleLearner)
 }
 
+// isRunning reports whether a replica has answered, or its leader has confirmed it.
+func (v *logView) isRunning(status *weirv1.ReplicaStatus) bool {
+	return status.State != stateUnreachable || slices.Contains(v.confirmedFollowers, status.ReplicaId)
+}
+
 func (v *logView) countReplicas(predicate func(*weirv1.ReplicaStatus) bool) int {
 	return len(slices.DeleteFunc(slices.Clone(v.replicas), func(status *weirv1.ReplicaStatus) bool { return !predicate(status) }))
 }
@@ -93,7 +100,7 @@ func (v *logView) isDiverged() bool {
 // isAvailable reports whether the log has a leader with a majority that is not known to be cut off from it.
 func (v *logView) isAvailable() bool {
 	return v.leader != nil && !v.isDiverged() && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return status.State != stateUnreachable && status.State != stateSuspect
+		return v.isRunning(status) && status.State != stateSuspect
 	}) >= v.getQuorumSize()
 }
 
@@ -101,7 +108,7 @@ func (v *logView) isAvailable() bool {
 func (v *logView) findStallCause() string {
 	// A leader of v0.2.0 reports no cause.
 	if v.leader.GetStallCause() == "" && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return status.State != stateUnreachable && (status.Recovery == nil || status == v.leader)
+		return v.isRunning(status) && (status.Recovery == nil || status == v.leader)
 	}) < v.getQuorumSize() {
 		return string(replica.StallNoQuorum)
 	}

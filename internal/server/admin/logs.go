@@ -363,6 +363,7 @@ func (s *Service) DescribeLog(
 	}
 	surveyed := s.surveyLogs(ctx, local.state, []*catalog.Log{log})
 	s.addRelayedStatuses(ctx, surveyed)
+	s.confirmFollowers(ctx, surveyed, []*catalog.Log{log})
 	view := surveyed.viewLog(log)
 	response := &weirv1.DescribeLogResponse{
 		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),

@@ -112,6 +112,12 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 	if hosted.Diverged {
 		status.State = stateDiverged
 	}
+	for _, follower := range hosted.Followers {
+		if !follower.Suspected && follower.State == replica.StateReplicating && hosted.Configuration.IsVoter(follower.ID) &&
+			!follower.IsDiskFull && follower.FsyncDelay < weirv1.DefaultAppendTimeout {
+			status.WritableFollowerIds = append(status.WritableFollowerIds, uint64(follower.ID))
+		}
+	}
 	for _, resource := range hosted.FullResources {
 		status.FullBudgets = append(status.FullBudgets, credit.StateNames[resource])
 	}

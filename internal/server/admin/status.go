@@ -43,6 +43,7 @@ func (s *Service) GetStatus(ctx context.Context,
 	surveyed := s.surveyNodes(ctx, state, allNodes)
 	s.confirmLeaders(ctx, surveyed)
 	s.addRelayedStatuses(ctx, surveyed)
+	s.confirmFollowers(ctx, surveyed, state.AllLogs())
 	response := buildStatus(surveyed, request.GetLogSearch())
 	if s.cluster.HasLostCatalog() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{

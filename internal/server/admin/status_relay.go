@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -41,6 +42,48 @@ func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
 			return s.queryStatus(withStatusRelay(ctx, target, 0), surveyed, relays[target], target)
 		})
 	surveyed.addResponses(responses)
+}
+
+// confirmFollowers counts the followers that no node can call, but that their leader replicates to, in those of logs
+// that would otherwise seem unavailable. It asks the leaders again, because their first answers may precede the
+// followers' failure. Only reports may use the result.
+func (s *Service) confirmFollowers(ctx context.Context, surveyed *survey, logs []*catalog.Log) {
+	var views []*logView
+	logsByNode := map[ids.NodeID][]uint64{}
+	for _, log := range logs {
+		view := surveyed.viewLog(log)
+		if len(view.selectUnreachable(view.leader.GetWritableFollowerIds())) == 0 ||
+			(view.canCommit() && view.countReplicas(surveyed.canWrite) >= view.getQuorumSize()) {
+			continue
+		}
+		views = append(views, view)
+		// The other replicas' nodes may have to relay the call to the leader.
+		for hosted := range view.log.Replicas() {
+			if surveyed.nodes[hosted.Node()] != nil {
+				logsByNode[hosted.Node()] = append(logsByNode[hosted.Node()], uint64(log.ID))
+			}
+		}
+	}
+	if len(views) == 0 || !timer.Wait(ctx, pollInterval) {
+		return
+	}
+	later := s.surveyNodes(ctx, surveyed.state, logsByNode)
+	s.addRelayedStatuses(ctx, later)
+	for _, view := range views {
+		if leader := later.viewLog(view.log).leader; leader.GetStallCause() == "" {
+			surveyed.confirmedFollowers[view.log.ID] = view.selectUnreachable(leader.GetWritableFollowerIds())
+		}
+	}
+}
+
+// selectUnreachable returns those of replicaIDs that have not answered.
+func (v *logView) selectUnreachable(replicaIDs []uint64) (selected []uint64) {
+	for _, status := range v.replicas {
+		if status.State == stateUnreachable && slices.Contains(replicaIDs, status.ReplicaId) {
+			selected = append(selected, status.ReplicaId)
+		}
+	}
+	return selected
 }
 
 func withStatusRelay(ctx context.Context, target ids.NodeID, hopCount uint) context.Context {

@@ -33,6 +33,8 @@ type survey struct {
 	newerLogs map[ids.LogID]*catalog.Log
 	// deletedLogs has the logs of state whose deletion began during the survey.
 	deletedLogs map[ids.LogID]bool
+	// confirmedFollowers has the unreachable replicas of each log that confirmFollowers has found to be working.
+	confirmedFollowers map[ids.LogID][]uint64
 	// outcomes is the sum over the nodes that were asked for all their replicas.
 	outcomes weirv1.AppendOutcomes
 }
@@ -54,7 +56,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	result := &survey{
 		state: state, logsByNode: logsByNode, nodes: map[ids.NodeID]*weirv1.NodeStatus{},
 		replicas: map[replicaKey]*weirv1.ReplicaStatus{}, newerLogs: map[ids.LogID]*catalog.Log{},
-		deletedLogs: map[ids.LogID]bool{},
+		deletedLogs: map[ids.LogID]bool{}, confirmedFollowers: map[ids.LogID][]uint64{},
 	}
 	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
 		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
