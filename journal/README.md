@@ -209,8 +209,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [foreign-frames: a recovery presented foreign frames as records of the log](bug-foreign-frames-inflated-end.md)
 - [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
 - [frames-1: another log's first block is served, and never repaired (open)](bug-frames-1-foreign-first-block.md)
-- [frames-2: a recovery without the WAL forgets keys that a raised window has extended (open)](bug-frames-2-recovered-key-window.md)
-- [frames-3: naming the unchanged idempotency window refuses keyed appends (open)](bug-frames-3-unchanged-window.md)
+- [frames-2: a recovery without the WAL forgets keys that a raised window has extended (partly open)](bug-frames-2-recovered-key-window.md)
+- [frames-3: naming the unchanged idempotency window refuses keyed appends (partly open)](bug-frames-3-unchanged-window.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)

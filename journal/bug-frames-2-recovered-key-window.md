@@ -1,4 +1,4 @@
-# frames-2: a recovery without the WAL forgets keys that a raised window has extended (open)
+# frames-2: a recovery without the WAL forgets keys that a raised window has extended (partly open)
 
 Found by the independent test of the storage fixes. A key was stored under a window of 5 s, the window was raised to an hour, and another
 key followed. After the loss of the only WAL and `log recover`, a repeat of the first key was stored again.
@@ -15,19 +15,28 @@ checkpoints, and both are in the WAL. The frames do not show when the window was
 - Keeping each key whose record's timestamp is within the present window. After a raise from 5 s to an hour, that loads an hour of keys that
   the log never held at once: 1.7 GB at 10,000 appends a second, on the node with the only copy.
 
-An exact fix must keep the extension outside the WAL, in a new file that snapshots and archives also maintain.
+An exact fix for all keys must keep the extension outside the WAL, in a new file that snapshots and archives also maintain.
 
 ## Partial fix
 
 Since [frames-3](bug-frames-3-unchanged-window.md), stored expiries are in a time that pauses at a raise, so keys from both sides of it
-keep their distance. What stays open is a newest key from between the change of the setting and the raise's control entries: its stored expiry
-includes the growth, so the recovery resumes too late for the earlier keys.
+keep their distance. That left a newest key from between the change of the setting and the raise's control entries: its stored expiry
+included the growth, so the recovery resumed too late for the earlier keys.
 
-## Test
+The state now records the window, and the first key with a higher one extends the earlier keys in its own entry. No key gets the growth twice,
+whichever leader appends it.
 
-`TestSalvageWithoutACheckpointKeepsAnExtendedKey` passes. `TestSalvageWithoutACheckpointKeepsAKeyAfterALateExtension` is expected to fail.
+## What stays open
 
-## An attempt that was not merged
+The window is not recorded while keys from below cluster version 3, or from before such a recovery, are live. An append cannot then tell the growth.
+After a raise below version 3, the stored expiries already differ by it.
 
-A flag on keyed appends recorded the window in the replicated state, and the first key with a higher window extended the earlier keys. The tests of this bug and of
-frames-3 then passed, except for keys from below cluster version 3 or from a store without its WAL. It changed a format, and there was no time for an independent test.
+## Cost
+
+A flag of payload version 3, and a log with keys now has state version 3. Neither is written below cluster version 3.
+
+## Tests
+
+`TestSalvageWithoutACheckpointKeepsAnExtendedKey`, `TestSalvageWithoutACheckpointKeepsAKeyAfterALateExtension` and
+`TestSalvageKeepsKeysAfterAnySequenceOfWindows` pass.
+`TestSalvageWithoutACheckpointKeepsAnExtendedKeyFromBeforeAnUpgrade` is expected to fail.

@@ -1,4 +1,4 @@
-# frames-3: naming the unchanged idempotency window refuses keyed appends (open)
+# frames-3: naming the unchanged idempotency window refuses keyed appends (partly open)
 
 Found by the independent test of the storage fixes, as a regression of [4de1799](bug-records-2-raised-window.md). At two thirds of a log's
 key memory, an update that named its window of 40 s, or 41 s, made a quarter of the run's keyed appends get `BUSY`.
@@ -13,6 +13,8 @@ key memory, an update that named its window of 40 s, or 41 s, made a quarter of 
   none revives, and any number of raises needs three numbers. Below cluster version 3, key time equals log time.
 - The command carries the former window. The leader takes it from the appends that it has sequenced, not from the catalog, which does not
   show an unconfirmed raise. It first waits until its appends with a former window are sequenced.
+- From cluster version 3 on, a leader that knows the window of all live keys flags its keyed appends until the state has recorded it.
+  The window then survives restarts and snapshots, and needs no further entry.
 - A forced recovery pauses key time if it would have to resume below zero.
 - At cluster version 2, an unchanged window succeeds if the catalog shows that the log's settings were never changed.
 
@@ -21,16 +23,17 @@ creation from the marks, which are too far apart in an old log.
 
 ## What stays open
 
-Keys that were restored before the log's first `CommandExtendKeys` have no known window, and still get a pause of a whole one.
-`TestUnchangedWindowExtendsNoRestoredKey` is expected to fail.
+Restored keys from below cluster version 3, or from a store without its WAL, have no known window, and still get a pause of a whole one.
+A shorter pause would forget them early if the update repeats a raise. The window is recorded only once a leader has no such key, so a restart
+before then prolongs this. `TestUnchangedWindowExtendsNoKeyFromBeforeAnUpgrade` is expected to fail.
 
 A failed attempt recorded the window with a command that extends nothing, a second after a log's first key. With it, the move in
 `TestLeaderThatCannotSaveAFinishedMoveTrims`, whose leader's disk is full by then, never ended (14 of 14 runs; one reached term 118).
-That was [another bug](bug-move-livelock-full-successor.md). See also the [attempt for frames-2](bug-frames-2-recovered-key-window.md).
+That was [another bug](bug-move-livelock-full-successor.md).
 
 ## Cost
 
-- A key that is appended between the raise and its command gets the growth twice. `CommandShortenKeys` removes the excess, but only after a pending
+- Without a recorded window, a key that is appended between the raise and its command gets the growth twice. `CommandShortenKeys` removes the excess, but only after a pending
   cutoff. `TestKeysFollowAnySequenceOfWindows` therefore allows that in its last step, and bounds every key by the growth at every step instead.
 - At cluster version 2, an unchanged window still reports an error after any earlier change of the settings, because it may repeat a raise.
   A raise at cluster version 1 is not recorded, so its repeat at version 2 succeeds, as in v0.2.0.
@@ -39,4 +42,5 @@ That was [another bug](bug-move-livelock-full-successor.md). See also the [attem
 ## Tests
 
 `TestExtensionHoldsTheKeysOfOneWindow`, `TestLateExtensionCoversKeysOfMixedWindows`, `TestSalvageKeepsKeysThatWereCreatedDuringAPause`,
-`TestUnchangedWindowExtendsNoKey`, `TestUnchangedWindowSucceedsDuringAnUpgrade`.
+`TestUnchangedWindowExtendsNoKey`, `TestUnchangedWindowExtendsNoRestoredKey`, `TestUnchangedWindowExtendsNoKeyAfterARestart`,
+`TestUnchangedWindowSucceedsDuringAnUpgrade`, `TestKeyWindowIsRecordedOnlyFromClusterVersion3`, `TestRaiseExtendsAnUncommittedKeyFromClusterVersion2`.

@@ -184,6 +184,10 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 		return refused
 	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
+	if payload.HasKey() && !r.state.IsKeyWindowRecorded() && r.host.ClusterVersion() >= ids.ClusterVersion3 &&
+		r.isKeyWindowApplied() {
+		sequencer.RecordKeyWindow(request.data)
+	}
 	index, err := r.core.Propose(raft.EntryClient, request.data)
 	if err != nil {
 		return refuseHandover

@@ -120,6 +120,12 @@ func (r *Replica) ExtendKeys() (isCommitted bool) {
 		r.maintenance.planTime = 0
 		r.scheduleTick(r.host.Now())
 	}
+	return r.isKeyWindowApplied()
+}
+
+// isKeyWindowApplied reports whether a leader's live keys, and those of its unsequenced entries, are known to have
+// at least Settings.KeyWindow.
+func (r *Replica) isKeyWindowApplied() bool {
 	return r.core.HasCommittedInTerm() && r.sequencedIndex >= max(r.core.CommitIndex(), r.maintenance.formerWindowIndex) &&
 		r.state.HasKeyWindow(r.settings.KeyWindow)
 }

@@ -11,7 +11,8 @@ type keyExtension struct {
 	// pauseTime is the key time of the latest pause, and delaySeconds the total length of all pauses.
 	pauseTime    time.Duration
 	delaySeconds uint32
-	// windowSeconds is a window that every live key has at least. It is zero until the first CommandExtendKeys.
+	// windowSeconds is a window that every live key has at least. It is zero until the first CommandExtendKeys or
+	// RecordKeyWindow, and so below ids.ClusterVersion3.
 	windowSeconds uint32
 }
 
@@ -52,6 +53,25 @@ func (s *logState) extendKeys(operand uint64) {
 	}
 	s.producers.recordProducers.isVersion3 = true
 }
+
+// raiseRecordedKeyWindow precedes the creation of the key of payload. The first key with a raised window extends the
+// earlier ones. A later CommandExtendKeys would extend that key too, which NewSalvagedState could not tell.
+func (s *logState) raiseRecordedKeyWindow(payload *Payload) {
+	switch {
+	case !s.IsKeyWindowRecorded():
+		if payload.recordsKeyWindow {
+			s.keyExtension.windowSeconds = payload.keyWindowSeconds
+			s.producers.recordProducers.isVersion3 = true
+		}
+	case hasExpired(s.lastKeyExpiry, s.logTime):
+		s.keyExtension.windowSeconds = payload.keyWindowSeconds
+	case payload.keyWindowSeconds > s.keyExtension.windowSeconds:
+		s.extendKeys(uint64(payload.keyWindowSeconds))
+	}
+}
+
+// IsKeyWindowRecorded reports whether the replicated state has a lower bound of the live keys' windows.
+func (s *logState) IsKeyWindowRecorded() bool { return s.keyExtension.windowSeconds != 0 }
 
 // observedWindows holds lower bounds of the windows of a State's keys, which a Key does not record. It is not
 // replicated, so only plans may depend on it. The zero value knows nothing, which suits restored keys.

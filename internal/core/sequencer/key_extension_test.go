@@ -31,6 +31,7 @@ func TestKeysFollowAnySequenceOfWindows(t *testing.T) {
 	const maxWindow = time.Minute
 	rapid.Check(t, func(t *rapid.T) {
 		l := createTestLog(t)
+		l.recordsKeyWindow = rapid.Bool().Draw(t, "recordsKeyWindow")
 		// creationTimes has the keys whose age has never reached the window.
 		creationTimes := map[KeyHash]time.Duration{}
 		isExpired := map[KeyHash]bool{}

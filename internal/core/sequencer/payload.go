@@ -44,7 +44,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0,
+	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagRecordsKeyWindow) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
@@ -82,8 +82,10 @@ const (
 	flagKeepsOutcome = 1 << 5
 	// flagSetsRevision is Header.SetsRevision. It has no section.
 	flagSetsRevision = 1 << 6
-	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision
+	// flagRecordsKeyWindow is set by RecordKeyWindow. It has no section.
+	flagRecordsKeyWindow = 1 << 7
+	knownFlags           = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision | flagRecordsKeyWindow
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -149,6 +151,7 @@ type Payload struct {
 	payloadHash      uint64
 	batchHash        uint64
 	keyWindowSeconds uint32
+	recordsKeyWindow bool
 }
 
 // AppendHeader appends the header of an append to destination. The caller adds the encoded records.
@@ -261,6 +264,7 @@ func (p *Payload) Decode(data []byte) error {
 	rest := data[baseBytes:]
 	if flags&flagKey != 0 {
 		p.Key, p.payloadHash, p.keyWindowSeconds = KeyHash(rest), order.Uint64(rest[16:]), order.Uint32(rest[24:])
+		p.recordsKeyWindow = flags&flagRecordsKeyWindow != 0
 		rest = rest[keyBytes:]
 	}
 	if flags&flagProducer != 0 {
@@ -306,6 +310,14 @@ func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Durati
 	if p.Identity.HasBatchHash {
 		order.PutUint64(data[len(data)-len(p.Body)-batchHashBytes:], hashBatch(p.Body))
 	}
+}
+
+// RecordKeyWindow makes the keyed append in data state that every live key has at least its window. It needs
+// ids.ClusterVersion3.
+func RecordKeyWindow(data []byte) {
+	flags := binary.LittleEndian.Uint16(data[2:]) | flagRecordsKeyWindow
+	data[0] = CommandAppend.getPayloadVersion(flags)
+	binary.LittleEndian.PutUint16(data[2:], flags)
 }
 
 // hashBatch returns a hash of encoded records that is not zero.

@@ -104,6 +104,7 @@ func (s *logState) storeRecords(payload *Payload) Result {
 }
 
 func (s *logState) createKey(payload *Payload, offset uint64) Key {
+	s.raiseRecordedKeyWindow(payload)
 	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1), s.getEarliestKeyExpiry())
 	s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, payload.keyWindowSeconds)
 	expirySeconds := s.lastKeyExpiry - s.keyExtension.delaySeconds

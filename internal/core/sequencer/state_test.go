@@ -26,6 +26,8 @@ type testLog struct {
 	now       time.Duration
 	wallClock int64
 	keyWindow time.Duration
+	// recordsKeyWindow makes commit call RecordKeyWindow, as a leader does from ids.ClusterVersion3 on.
+	recordsKeyWindow bool
 }
 
 func createTestLog(t require.TestingT) *testLog {
@@ -36,6 +38,9 @@ func (l *testLog) commit(data []byte) Result {
 	var payload Payload
 	if payload.Decode(data) == nil {
 		payload.Stamp(data, l.wallClock, l.now, l.keyWindow)
+	}
+	if l.recordsKeyWindow && payload.HasKey() && !l.state.IsKeyWindowRecorded() && l.state.HasKeyWindow(l.keyWindow) {
+		RecordKeyWindow(data)
 	}
 	l.index++
 	result := l.state.Sequence(l.index, l.term, data)

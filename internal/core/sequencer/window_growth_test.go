@@ -44,8 +44,17 @@ func TestExtensionHoldsTheKeysOfOneWindow(t *testing.T) {
 
 func TestUnchangedWindowExtendsNoRestoredKey(t *testing.T) {
 	l := createTestLog(t)
+	l.recordsKeyWindow = true
 	expectedCount := l.appendKeyEachSecond(l.keyWindow, Policy{})
 	l.restart()
+	require.Equal(t, expectedCount, l.appendKeyEachSecond(l.keyWindow, Policy{NeedsKeyExtension: true}))
+}
+
+func TestUnchangedWindowExtendsNoKeyFromBeforeAnUpgrade(t *testing.T) {
+	l := createTestLog(t)
+	expectedCount := l.appendKeyEachSecond(l.keyWindow, Policy{})
+	l.restart()
+	l.recordsKeyWindow = true
 	maxKeyCount := l.appendKeyEachSecond(l.keyWindow, Policy{NeedsKeyExtension: true})
 	knownbug.ExpectFailure(t, "frames-3", func(t require.TestingT) { require.Equal(t, expectedCount, maxKeyCount) })
 }
@@ -54,6 +63,7 @@ func TestUnchangedWindowExtendsNoRestoredKey(t *testing.T) {
 func TestLateExtensionCoversKeysOfMixedWindows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := createTestLog(t)
+		l.recordsKeyWindow = rapid.Bool().Draw(t, "recordsKeyWindow")
 		creationTimes := map[KeyHash]time.Duration{}
 		promisedWindows := map[KeyHash]time.Duration{}
 		isExpired := map[KeyHash]bool{}
@@ -79,6 +89,7 @@ func TestLateExtensionCoversKeysOfMixedWindows(t *testing.T) {
 					}
 				}
 			},
+			"upgradeCluster": func(*rapid.T) { l.recordsKeyWindow = true },
 			"runMaintenance": func(*rapid.T) { l.enforceKeyPolicy(Policy{}) },
 			"advanceTime": func(t *rapid.T) {
 				l.now += time.Duration(rapid.IntRange(1, 30).Draw(t, "steps")) * 500 * time.Millisecond

@@ -92,6 +92,20 @@ func TestUnchangedWindowExtendsNoKey(t *testing.T) {
 	})
 }
 
+func TestUnchangedWindowExtendsNoKeyAfterARestart(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
+		time.Sleep(replica.DefaultKeyWindow * 3 / 4)
+		f.appendValues(f.FindLeader(testLog), testLog, "later")
+		f.powerCycleNodes()
+		f.WaitUntil("the update is confirmed", func(context.Context) error { return f.trySetDefaultWindow(f.Nodes[0]) })
+		time.Sleep(replica.DefaultKeyWindow / 2)
+		f.appendValues(f.FindLeader(testLog), testLog, "shared", "later")
+		f.requireValues(testLog, "shared", "later", "shared")
+		f.VerifyReplicas()
+	})
+}
+
 func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
