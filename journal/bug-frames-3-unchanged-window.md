@@ -44,3 +44,6 @@ That was [another bug](bug-move-livelock-full-successor.md).
 `TestExtensionHoldsTheKeysOfOneWindow`, `TestLateExtensionCoversKeysOfMixedWindows`, `TestSalvageKeepsKeysThatWereCreatedDuringAPause`,
 `TestUnchangedWindowExtendsNoKey`, `TestUnchangedWindowExtendsNoRestoredKey`, `TestUnchangedWindowExtendsNoKeyAfterARestart`,
 `TestUnchangedWindowSucceedsDuringAnUpgrade`, `TestKeyWindowIsRecordedOnlyFromClusterVersion3`, `TestRaiseExtendsAnUncommittedKeyFromClusterVersion2`.
+
+In one of seven runs of random windows and faults across an upgrade from v0.2.0, one log of 40 still had a key 10 s after its window was lowered to 3 s. Six runs
+without the recorded window showed none. The cause was not confirmed. A pending cutoff takes under 8 s with either design, and a change of the leader adds to that.
