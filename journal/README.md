@@ -186,7 +186,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [drills-2: an export omitted a lost first segment and exited with status 0](bug-drills-2-lost-first-segment.md)
 - [durability-1: the last intact copy in an unusable import is never used for a repair](bug-durability-1-last-copy-in-an-import.md)
 - [durability-2: the status is `healthy` after a repair has failed](bug-durability-2-status-omits-damage.md)
-- [durability-3: a catch-up overwrites the last intact copy of a record (open)](bug-durability-3-import-overwrites-last-copy.md)
+- [durability-3: a catch-up overwrites the last intact copy of a record](bug-durability-3-import-overwrites-last-copy.md)
 - [early-creation: a log that is created right after a restore waits for an operator](bug-early-creation-after-a-restore.md)
 - [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
 - [empty-produce: KafkaJS resolves sends that were not stored](bug-empty-produce-kafkajs.md)

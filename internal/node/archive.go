@@ -74,9 +74,10 @@ func (n *Node) archiveUnlinkedRecords(log ids.LogID, logName string, endOffset u
 	}
 	origin := archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery, SharedOffset: endOffset}
 	id, err := n.archives.CopyUnlinked(origin, records)
-	if err == nil {
-		n.config.Logger.Warn("archived the intact records after the damage at which a recovered log ends; see 'weir archive'",
-			"archive", id, "log", logName, "damaged_offset", endOffset)
+	if err != nil {
+		return err
 	}
-	return err
+	n.config.Logger.Warn("archived the intact records after the damage at which a recovered log ends; see 'weir archive'",
+		"archive", id, "log", logName, "damaged_offset", endOffset)
+	return n.engine.DiscardRunCopies(log)
 }

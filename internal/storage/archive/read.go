@@ -136,7 +136,8 @@ func (m *Manifest) findOffset(from uint64) uint64 {
 // hasContradictingRun reports whether a run after position end has an offset that cannot follow it.
 func (m *Manifest) hasContradictingRun(end store.Position) bool {
 	for generation, run := range m.Extents {
-		if generation >= store.FirstRunGeneration && run.Start.Byte >= end.Byte && run.Start.Offset <= end.Offset {
+		if generation >= store.FirstRunGeneration && run.Start.Byte >= end.Byte && run.Start.Offset <= end.Offset &&
+			run.Start.Hash != end.Hash {
 			return true
 		}
 	}

@@ -87,14 +87,20 @@ func (e *Engine) ExtractRecords(
 		return nil, nil, err
 	}
 	extents[replayedGeneration] = replayed.Extent()
+	if err := e.extractRunCopies(id, state.extent.End.Offset, destination, extents); err != nil {
+		return nil, nil, err
+	}
 	return extents, state.sequencer.Cursors(), replayed.Sync()
 }
 
 // ListClosedLogs returns the logs that have files and are not open.
 func (e *Engine) ListClosedLogs() []ids.LogID { return e.directory.ListLogs() }
 
-// MoveStores is store.Directory.MoveLog for a log that is not open.
+// MoveStores is store.Directory.MoveLog for a log that is not open. It removes the run copies, which ExtractRecords has read.
 func (e *Engine) MoveStores(id ids.LogID, destination string) error {
+	if err := e.directory.RemoveRunCopies(id, math.MaxUint64); err != nil {
+		return err
+	}
 	return e.directory.MoveLog(id, destination)
 }
 

@@ -136,9 +136,19 @@ func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk
 	return chunk, err
 }
 
-// ExportUnapplied is Export for the frames outside the applied view: imported or unlinked ones, and all of a log that is
-// not open. They may be of another history and may be discarded at any time, so only store.Store.Repair may use them.
-func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+// ExportUnapplied is Export for the frames outside the applied view: imported, unlinked or copied ones, and all of a log
+// that is not open. They may be of another history and may be discarded at any time, so only store.Store.Repair may use them.
+func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	chunk, err := e.exportUnappliedFromStores(id, from, buffer)
+	if err != nil {
+		if copied, copyErr := e.directory.ExportRunCopy(id, from, buffer); copyErr == nil {
+			return copied, nil
+		}
+	}
+	return chunk, err
+}
+
+func (e *Engine) exportUnappliedFromStores(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return e.exportClosed(id, from, buffer)

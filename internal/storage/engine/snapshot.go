@@ -236,7 +236,7 @@ func (im *importer) installCheckpoint(
 		if !isSalvage && raft.IsSameTermGeneration(log.state.term, state.term) {
 			firstKeyOffset = log.state.sequencer.NextOffset()
 		}
-		err := im.installState(log, state, firstKeyOffset)
+		err := im.installState(log, state, firstKeyOffset, isSalvage)
 		if isSalvage {
 			return err
 		}
@@ -281,7 +281,7 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 }
 
 // installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.
-func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64) error {
+func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64, isSalvage bool) error {
 	previous := log.view.Load()
 	if state.index <= previous.index {
 		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
@@ -289,6 +289,12 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 	target, err := log.findCoveringStore(&state)
 	if err != nil {
 		return err
+	}
+	// The recovery that follows a salvage archives the runs.
+	if !isSalvage {
+		if err := im.preserveUnlinkedRuns(log); err != nil {
+			return err
+		}
 	}
 	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
 	if err := im.syncStore(target); err != nil {
@@ -321,7 +327,8 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id)))
+	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id),
+		im.directory.RemoveRunCopies(log.id, state.extent.End.Byte)))
 	return nil
 }
 

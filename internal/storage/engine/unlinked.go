@@ -5,7 +5,6 @@ package engine
 import (
 	"fmt"
 	"maps"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -13,23 +12,26 @@ import (
 
 // UnlinkedRecords holds results of store.Store.ListUnlinkedRuns. Each run becomes one store of an archive.
 type UnlinkedRecords struct {
-	source *store.Store
-	runs   []store.Run
+	runs []store.Run
 	// firstGeneration names the store of the first run.
 	firstGeneration uint64
 }
 
 func findUnlinkedRecords(source *store.Store, fromOffset uint64) (UnlinkedRecords, error) {
 	runs, err := source.ListUnlinkedRuns()
-	runs = slices.DeleteFunc(runs, func(run store.Run) bool { return run.End.Offset <= fromOffset })
-	return UnlinkedRecords{source: source, runs: runs, firstGeneration: store.FirstRunGeneration}, err
+	return UnlinkedRecords{runs: dropRunsBefore(runs, fromOffset), firstGeneration: store.FirstRunGeneration}, err
 }
 
-// FindUnlinkedRecords returns the runs of the open log id that have records from fromOffset on. Later appends to the log
-// overwrite them.
+// FindUnlinkedRecords returns the runs of the open log id, and of its run copies, that have records from fromOffset on.
+// Later appends to the log overwrite them.
 func (e *Engine) FindUnlinkedRecords(id ids.LogID, fromOffset uint64) (records UnlinkedRecords, err error) {
 	err = e.receive(id, func(log *appliedLog) (err error) {
 		records, err = findUnlinkedRecords(log.getImportStore(), fromOffset)
+		if err != nil {
+			return err
+		}
+		copied, err := e.directory.ListCopiedRuns(id)
+		records.runs = append(records.runs, dropRunsBefore(copied, fromOffset)...)
 		return err
 	})
 	return records, err
@@ -47,8 +49,7 @@ func (u UnlinkedRecords) Extents() map[uint64]store.Extent {
 // CopyTo durably writes the records to new stores in destination.
 func (u UnlinkedRecords) CopyTo(destination *store.Directory) error {
 	for index, run := range u.runs {
-		name := store.Name{Log: u.source.Name().Log, Generation: u.firstGeneration + uint64(index)}
-		if err := u.source.CopyRun(run, destination, name); err != nil {
+		if err := run.CopyTo(destination, u.firstGeneration+uint64(index)); err != nil {
 			return err
 		}
 	}
@@ -70,6 +71,21 @@ func copyUnlinkedRuns(source *store.Store, destination *store.Directory, extents
 	records.firstGeneration += uint64(len(extents))
 	maps.Copy(extents, records.Extents())
 	return linked, records.CopyTo(destination)
+}
+
+// extractRunCopies copies the runs in the run copies of log id that have records from fromOffset on to destination, and adds
+// them to extents.
+func (e *Engine) extractRunCopies(id ids.LogID, fromOffset uint64, destination *store.Directory, extents map[uint64]store.Extent) error {
+	runs, err := e.directory.ListCopiedRuns(id)
+	if err != nil {
+		return err
+	}
+	records := UnlinkedRecords{runs: dropRunsBefore(runs, fromOffset), firstGeneration: store.FirstRunGeneration}
+	for generation := range extents {
+		records.firstGeneration = max(records.firstGeneration, generation+1)
+	}
+	maps.Copy(extents, records.Extents())
+	return records.CopyTo(destination)
 }
 
 // UnlinkedFramesError means that an import would destroy valid frames beyond the end of the store, which may be the only
@@ -97,6 +113,9 @@ func (l *appliedLog) hasUnlinkedFrames() (bool, error) {
 			l.unlinkedEndByte = max(l.unlinkedEndByte, run.End.Byte)
 		}
 		l.mayHaveUnlinkedFrames = len(runs) > 0
+	}
+	if !l.mayHaveUnlinkedFrames {
+		l.pendingRuns.cancelCopy() // The caller changes the files that a copy would read.
 	}
 	return l.mayHaveUnlinkedFrames, nil
 }

@@ -76,6 +76,7 @@ type Directory struct {
 	formerContentMutex iolock.Mutex
 	// keyFileLogs has the ids.LogID of each key file.
 	keyFileLogs sync.Map
+	runCopies   runCopyTable
 
 	mutex sync.Mutex
 	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.
@@ -103,6 +104,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		staging:  newStagingPool(options.BufferBytes),
 		spares:   recycledFilePool{fs: options.FS, path: options.Path},
 	}
+	d.runCopies.byLog = map[ids.LogID][]runCopy{}
 	d.writeback.scheduler = options.Scheduler
 	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex
@@ -113,6 +115,9 @@ func OpenDirectory(options Options) (*Directory, error) {
 		if !ok {
 			d.spares.adopt(fileName)
 			d.adoptKeyFile(fileName)
+			if err := d.adoptRunCopy(fileName); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {

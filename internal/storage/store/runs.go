@@ -6,6 +6,7 @@ package store
 // possibly through the intact headers of damaged frames. Any other run joins the stream only through Repair, and is otherwise only copied.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,12 +23,14 @@ const ReplayedGeneration = FirstRunGeneration - 1
 // Run is a run of valid frames in the file of one segment. After an invalid frame, Start.Timestamp is a lower bound.
 type Run struct {
 	Extent
+	source       *Store
 	segmentStart Position
 }
 
 // openSegmentFile returns a segment, which the caller must close, whose reads see the whole file of the one at start.
 func (s *Store) openSegmentFile(start Position) (opened *segment, fileEnd uint64, err error) {
 	opened = s.newSegment(start)
+	opened.data.path = cmp.Or(s.runCopyPath, opened.data.path)
 	fileSize, err := opened.data.getSize()
 	opened.buffer = writeBuffer{start: fileSize, end: fileSize}
 	return opened, start.Byte + fileSize, err
@@ -45,7 +48,7 @@ func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
 			break
 		}
 		if end != start {
-			runs = append(runs, Run{Extent{Start: start, End: end}, segmentStart})
+			runs = append(runs, Run{Extent{Start: start, End: end}, s, segmentStart})
 		}
 		if start.Byte == 0 && end.Byte <= vfs.BlockBytes {
 			// A misdirected write may have put this block here, so its offsets exclude no run. A first segment has no
@@ -256,9 +259,10 @@ func (s *Store) ExportUnlinked(from Position, buffer []byte) (Chunk, error) {
 	return chunk, nil
 }
 
-// CopyRun durably writes a result of ListUnlinkedRuns to the new store called name in destination.
-func (s *Store) CopyRun(run Run, destination *Directory, name Name) error {
-	source, _, err := s.openSegmentFile(run.segmentStart)
+// CopyTo durably writes a result of ListUnlinkedRuns or ListCopiedRuns to a new store of its log in destination.
+func (run Run) CopyTo(destination *Directory, generation uint64) error {
+	name := Name{Log: run.source.name.Log, Generation: generation}
+	source, _, err := run.source.openSegmentFile(run.segmentStart)
 	defer source.close()
 	if err != nil {
 		return err

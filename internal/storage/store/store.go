@@ -31,6 +31,8 @@ type Store struct {
 	isInspection bool
 	// refusesUnlinkedFirstFrames is set by RefuseUnlinkedFirstFrames.
 	refusesUnlinkedFirstFrames bool
+	// runCopyPath is set only by newRunCopyReader.
+	runCopyPath string
 	// truncationTimer is nil, or that of scheduleTruncation.
 	truncationTimer *time.Timer
 

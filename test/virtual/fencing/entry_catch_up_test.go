@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -67,6 +66,67 @@ func TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy(t *testing.T) {
 			path, _ := f.findSegmentValue(node, singleCopyValue)
 			intactSegments += path
 		}
-		knownbug.ExpectFailure(t, "durability-3", func(t require.TestingT) { require.NotEmpty(t, intactSegments) })
+		require.NotEmpty(t, intactSegments)
+		f.WaitUntil("the replicas are equal", f.CompareReplicas)
+		f.requireRunCopyRemoval(inheritor)
+	})
+}
+
+func (f fixture) requireRunCopyRemoval(node *virtual.Node) {
+	time.Sleep(checkpointTime)
+	for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
+		require.NotEqual(f.t, ".run", filepath.Ext(path))
+	}
+}
+
+// interruptCatchUp isolates a follower as in TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy, and restarts it from the
+// checkpoint of its first entries. No segment then has singleCopyValue.
+func (f fixture) interruptCatchUp() (inheritor *virtual.Node) {
+	inheritor, segmentPath := f.damageStoresBeforeCheckpoint()
+	isolateOnce := sync.OnceFunc(func() { f.Isolate(inheritor) })
+	inheritor.ObserveWrites(func(write disk.Write) {
+		if strings.Contains(write.Path, strings.TrimSuffix(filepath.Base(segmentPath), "seg")) {
+			isolateOnce()
+		}
+	})
+	f.loseWALs(inheritor)
+	time.Sleep(2 * checkpointTime)
+	inheritor.Kill()
+	inheritor.Start()
+	return inheritor
+}
+
+func TestRestartAfterAnInterruptedCatchUpKeepsTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
+		inheritor := f.interruptCatchUp()
+		f.healPartition()
+		f.WaitUntil("the replicas are equal", f.CompareReplicas)
+		f.requireRunCopyRemoval(inheritor)
+	})
+}
+
+// Only the entries in the WALs have the record, so the follower must not wait for a snapshot (imports-1).
+func TestCatchUpByEntriesRewritesAFrameThatIsDamagedInEveryStore(t *testing.T) {
+	t.Parallel()
+	const damagedValue = "damaged in every store"
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		inheritor := f.ListOthers(f.FindLeader(testLog))[0]
+		for _, value := range []string{damagedValue, "second", "third", "fourth", "fifth"} {
+			f.appendWithoutKey(value + strings.Repeat("x", 1_000_000))
+		}
+		time.Sleep(time.Second)
+		inheritor.Kill()
+		for _, node := range f.Nodes {
+			require.NoError(t, node.Disk.FlipBit(f.findSegmentValue(node, damagedValue)))
+		}
+		f.loseWALs(inheritor)
+		time.Sleep(2 * checkpointTime)
+		f.WaitUntil("the replicas are equal", f.CompareReplicas)
+		for _, node := range f.Nodes {
+			path, _ := f.findSegmentValue(node, damagedValue)
+			require.NotEmpty(t, path, node.Name)
+		}
+		f.requireRunCopyRemoval(inheritor)
 	})
 }
