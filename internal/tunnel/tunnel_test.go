@@ -22,7 +22,8 @@ func refuseStreams(listener net.Listener, streamCount *atomic.Int32) {
 	}
 	defer connection.Close()
 	framer := http2.NewFramer(connection, connection)
-	if _, err = io.ReadFull(connection, make([]byte, len(http2.ClientPreface))); err == nil {
+	_, err = io.ReadFull(connection, make([]byte, len(http2.ClientPreface)))
+	if err == nil {
 		err = framer.WriteSettings()
 	}
 	for err == nil {

@@ -67,7 +67,8 @@ func (s *Service) findLogLeaders(ctx context.Context) (leaders [logCount]ids.Nod
 		if s.config.Cluster.Catalog().LogByName(c.logName) == nil {
 			continue
 		}
-		if leaders[index], err = s.config.Logs.FindInternalLeader(ctx, c.logName); err != nil {
+		leaders[index], err = s.config.Logs.FindInternalLeader(ctx, c.logName)
+		if err != nil {
 			return leaders, err
 		}
 		leader := s.config.Cluster.Catalog().Node(leaders[index])
