@@ -4,5 +4,5 @@
   succeeded, and 4 of 15 idle logs then answered `BUSY`. Under load, or from 3 replicas to 1, the shrink waited for as long as the kept node was full or slow.
 - **Cause:** `chooseRemoval` preferred only voters that lag, and those of an idle log never do.
 - **Fix:** it next prefers a voter on an unhealthy node.
-- **Cost:** that choice ignores zones, like the one of a lagging voter. Balancing restores the diversity.
+- **Cost:** the first version ignored zones: see [monitor-1](bug-monitor-1-shrink-lost-a-zone.md).
 - **Test:** `TestShrinkingLogRemovesUnhealthyNodesFirst`.

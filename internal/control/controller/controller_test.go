@@ -245,19 +245,34 @@ func TestShrinkingLogRemovesUnreachableNodesFirst(t *testing.T) {
 func TestShrinkingLogRemovesUnhealthyNodesFirst(t *testing.T) {
 	for index := range 5 {
 		m := newModel(t, 5, 1, 1)
-		setReplicaCount := func(replicaCount int) *catalog.Log {
-			log := *m.state.Logs()[0]
-			log.ReplicaCount = replicaCount
-			m.state = m.state.Apply(&catalog.Delta{PutLogs: []catalog.Log{log}})
-			m.run(3 * time.Second)
-			return m.state.Log(log.ID)
-		}
-		nodes := setReplicaCount(5).VoterNodes()
+		nodes := m.resizeFirstLog(5)
 		nodes = slices.Concat(nodes[index:], nodes[:index])
 		m.slow[nodes[0]], m.slow[nodes[1]] = true, true
 		m.run(time.Second)
-		require.ElementsMatch(t, nodes[2:], setReplicaCount(3).VoterNodes())
+		require.ElementsMatch(t, nodes[2:], m.resizeFirstLog(3))
 	}
+}
+
+func TestShrinkingLogKeepsTheZoneOfAnUnhealthyNode(t *testing.T) {
+	for index := range 5 {
+		m := newModel(t, 5, 3, 1)
+		m.slow[m.resizeFirstLog(5)[index]] = true
+		m.run(time.Second)
+		zones := map[string]bool{}
+		for _, node := range m.resizeFirstLog(3) {
+			zones[m.state.Node(node).Zone] = true
+		}
+		require.Len(t, zones, 3)
+	}
+}
+
+// resizeFirstLog changes the replica count of the first log, and returns the nodes of its voters 3 s later.
+func (m *model) resizeFirstLog(replicaCount int) []ids.NodeID {
+	log := *m.state.Logs()[0]
+	log.ReplicaCount = replicaCount
+	m.state = m.state.Apply(&catalog.Delta{PutLogs: []catalog.Log{log}})
+	m.run(3 * time.Second)
+	return m.state.Log(log.ID).VoterNodes()
 }
 
 func TestPausedReplicasLeaveOnlyAnUnhealthyNode(t *testing.T) {

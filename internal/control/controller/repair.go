@@ -74,7 +74,7 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		}
 	}
 	for len(target) > replicaCount {
-		target = removeNode(target, p.chooseRemoval(log, target))
+		target = removeNode(target, p.chooseRemoval(log, target, replicaCount))
 	}
 	// A node that has joined again may still have the log's records, and its zone keeps the log's diversity.
 	// A drained node gets its own replicas back too, because it would have kept them.
@@ -118,16 +118,28 @@ func (p *replicaPlanner) listDrainedNodes(excluded []ids.NodeID) (drained []ids.
 }
 
 // chooseRemoval prefers a voter that is not caught up or not healthy, so that a smaller log keeps its best replicas.
-func (p *replicaPlanner) chooseRemoval(log *logHistory, members []ids.NodeID) ids.NodeID {
+func (p *replicaPlanner) chooseRemoval(log *logHistory, members []ids.NodeID, replicaCount int) ids.NodeID {
 	for _, node := range members {
 		if !log.isCurrent(log.ReplicaOn(node)) {
 			return node
 		}
 	}
+	var unhealthy []ids.NodeID
+	countsByZone := map[string]int{}
 	for _, node := range members {
+		countsByZone[p.getNode(node).CanonicalZone()]++
 		if !p.getNode(node).isHealthy {
+			unhealthy = append(unhealthy, node)
+		}
+	}
+	for _, node := range unhealthy {
+		if countsByZone[p.getNode(node).CanonicalZone()] > 1 || len(countsByZone) > replicaCount {
 			return node
 		}
+	}
+	// The log loses a zone only if the unhealthy voters could otherwise be its majority.
+	if len(unhealthy) > replicaCount/2 {
+		return unhealthy[0]
 	}
 	return p.placer.ChooseRemoval(members, log.load.getSustained())
 }
