@@ -19,17 +19,26 @@ import (
 
 // writeForeignFirstBlock overwrites the first block of testLog on node with that of another stream.
 func (f fixture) writeForeignFirstBlock(node *virtual.Node, appendTime time.Time) {
+	f.writeForeignFrames(node, 0, encodeForeignFrames(appendTime, vfs.BlockBytes)[:vfs.BlockBytes])
+}
+
+// encodeForeignFrames returns at least minBytes from the start of another stream, with one record in each frame.
+func encodeForeignFrames(appendTime time.Time, minBytes int) (frames []byte) {
 	batch := store.Batch{
 		Timestamp: appendTime.UnixNano(), RecordCount: 1, Records: record.Append(nil, record.Record{Value: []byte("foreign")}),
 	}
-	var frames []byte
-	for end := (store.Position{}); len(frames) < vfs.BlockBytes; {
+	for end := (store.Position{}); len(frames) < minBytes; {
 		frames, end = store.AppendFrame(frames, end, batch)
 	}
+	return frames
+}
+
+// writeForeignFrames overwrites the first segment of testLog on node with frames at fileOffset.
+func (f fixture) writeForeignFrames(node *virtual.Node, fileOffset int64, frames []byte) {
 	path, _ := f.findSegmentValue(node, "shared")
 	file, err := node.Disk.Files().Open(path, vfs.ReadWrite)
 	require.NoError(f.t, err)
-	_, err = file.WriteAt(frames[:vfs.BlockBytes], 0)
+	_, err = file.WriteAt(frames, fileOffset)
 	require.NoError(f.t, errors.Join(err, file.Sync(), file.Close()))
 }
 
@@ -88,4 +97,75 @@ func TestRecoveryAvoidsANewerForeignBlockWithMoreRecordsThanTheLog(t *testing.T)
 		time.Sleep(healTime)
 		f.requireValues(testLog, values...)
 	})
+}
+
+// appendLargeValues appends count values of about 300 bytes, waits for a checkpoint and returns the values.
+func (f fixture) appendLargeValues(prefix string, count int) (values []string) {
+	for index := range count {
+		values = append(values, fmt.Sprint(prefix, index, strings.Repeat("x", 300)))
+		f.appendWithoutKey(values[index])
+	}
+	time.Sleep(checkpointTime)
+	return values
+}
+
+func TestRecoveryAvoidsAnOlderForeignStartOfTwoBlocks(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		time.Sleep(checkpointTime)
+		replicas[2].Stop()
+		values := append([]string{"shared"}, f.appendLargeValues("late", 40)...)
+		const sizeBytes = 2 * vfs.BlockBytes
+		f.writeForeignFrames(replicas[0], 0, encodeForeignFrames(time.Now().Add(-time.Hour), sizeBytes)[:sizeBytes])
+		f.loseWALs(replicas[:2]...)
+		replicas[2].Start()
+		time.Sleep(healTime)
+		err := f.tryRecovery(replicas[2], testLog)
+		knownbug.ExpectFailure(t, "checkpoints-1", func(t require.TestingT) { require.NoError(t, err) })
+		require.ErrorContains(t, err, "another first frame")
+		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[1].Name, Confirm: true}
+		_, err = replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(healTime)
+		f.requireValues(testLog, values...)
+	})
+}
+
+func TestRecoveryKeepsTheFirstBlockBeforeANewerForeignBlock(t *testing.T) {
+	t.Parallel()
+	for _, isForeign := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isForeign=%t", isForeign), func(t *testing.T) {
+			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+				replicas := f.FindReplicas(testLog)
+				values := append([]string{"shared"}, f.appendLargeValues("early", 5)...)
+				replicas[2].Stop()
+				values = append(values, f.appendLargeValues("late", 10)...)
+				_, fileOffset := f.findSegmentValue(replicas[0], values[10])
+				require.Less(t, int(fileOffset)+len(values[10]), vfs.BlockBytes)
+				block := make([]byte, vfs.BlockBytes)
+				if isForeign {
+					copy(block, encodeForeignFrames(time.Now(), 150))
+				}
+				for _, node := range replicas[:2] {
+					f.writeForeignFrames(node, vfs.BlockBytes, block)
+				}
+				f.loseWALs(replicas[:2]...)
+				replicas[2].Start()
+				time.Sleep(healTime)
+				require.NoError(t, f.tryRecovery(replicas[2], testLog))
+				time.Sleep(healTime)
+				actual, err := f.readValues(replicas[2], testLog)
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, len(actual), 6)
+				require.Equal(t, values[:len(actual)], actual)
+				requireFirstBlock := func(t require.TestingT) { require.Greater(t, len(actual), 10) }
+				if isForeign {
+					knownbug.ExpectFailure(t, "vault-1", requireFirstBlock)
+				} else {
+					requireFirstBlock(t)
+				}
+			})
+		})
+	}
 }
