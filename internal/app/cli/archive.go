@@ -35,7 +35,7 @@ func openArchives(dataDirectory string) (*archive.Directory, error) {
 	if _, err := vfs.OS.Stat(dataDirectory); err != nil {
 		return nil, err
 	}
-	return archive.OpenDirectory(vfs.OS, filepath.Join(dataDirectory, archive.DirectoryName))
+	return archive.OpenDirectory(vfs.NewInspectionFS(vfs.OS), filepath.Join(dataDirectory, archive.DirectoryName))
 }
 
 // listArchives returns the archives of the reachable nodes of status.

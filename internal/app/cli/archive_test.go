@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -171,5 +173,31 @@ func TestArchiveExportReportsAnUnreadableTail(t *testing.T) {
 			require.Equal(t, test.expectedRecordCount, strings.Count(output.String(), "\n"))
 			require.ErrorIs(t, err, test.expectedErr)
 		})
+	}
+}
+
+func TestExportOfADataDirectoryChangesNoFile(t *testing.T) {
+	dataDirectory := t.TempDir()
+	directory, err := archive.OpenDirectory(vfs.OS, filepath.Join(dataDirectory, archive.DirectoryName))
+	require.NoError(t, err)
+	id, err := directory.CopyUnlinked(archive.Origin{Log: archivedLog}, singleRecordStores{0: 5})
+	require.NoError(t, err)
+	storePath := filepath.Join(dataDirectory, archive.DirectoryName, id)
+	// A node that opens the store truncates the invalid index, and removes the orphaned index and the trimmed segment.
+	fileNames := []string{"7-0-1f4-5-0-0.idx", "7-0-64-1-0-0.blk", "7-0-0-0-0-0.seg"}
+	for _, fileName := range fileNames {
+		require.NoError(t, os.WriteFile(filepath.Join(storePath, fileName), []byte("content"), 0o600))
+	}
+	readPage, err := openArchive(t.Context(), nil, dataDirectory, &weirv1.ReadArchiveRequest{Id: id})
+	require.NoError(t, err)
+	var output bytes.Buffer
+	command := &cobra.Command{}
+	command.SetOut(&output)
+	require.NoError(t, exportRecords(command, 0, readPage))
+	require.Equal(t, 1, strings.Count(output.String(), "\n"))
+	for _, fileName := range fileNames {
+		content, err := os.ReadFile(filepath.Join(storePath, fileName))
+		require.NoError(t, err)
+		require.Equal(t, "content", string(content), "fileName=%s", fileName)
 	}
 }
