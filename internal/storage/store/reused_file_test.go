@@ -11,6 +11,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const removedMarker = "deleted!"
@@ -130,5 +131,44 @@ func TestReusedFileKeepsNoTrimmedRecord(t *testing.T) {
 		extent := s.Extent()
 		_, stores := openStores(t, Options{FS: fs.CrashClone(nil)}, 1, extent)
 		requireIntactFrames(t, stores[0], extent)
+	})
+}
+
+// checkDataAfterLastFrame closes s, and returns HasDataAfter for the end that its files show without a checkpoint.
+func checkDataAfterLastFrame(t *testing.T, fs vfs.FS, s *Store, expectedEnd Position) bool {
+	s.Close()
+	directory, _ := openStores(t, Options{FS: fs}, 0)
+	extent, err := directory.FindExtent(s.name)
+	require.NoError(t, err)
+	inspected, err := directory.Inspect(s.name, extent, 0)
+	require.NoError(t, err)
+	defer inspected.Close()
+	require.Equal(t, expectedEnd, inspected.Extent().End)
+	hasData, err := directory.HasDataAfter(s.name, expectedEnd.Byte)
+	require.NoError(t, err)
+	return hasData
+}
+
+func TestOldContentOfAReusedFileIsNoUnreadableTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMemFS()
+		s := openStoreWithReusedFile(t, fs)
+		hasData := checkDataAfterLastFrame(t, fs, s, s.Extent().End)
+		knownbug.ExpectFailure(t, "imports-2", func(t require.TestingT) { require.False(t, hasData) })
+	})
+}
+
+func TestLostWriteInAReusedFileIsAnUnreadableTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMemFS()
+		s := openStoreWithReusedFile(t, fs)
+		end, active := s.Extent().End, s.getActive()
+		blockOffset := vfs.AlignDown(end.Byte - active.start.Byte)
+		staleBlock, err := active.data.readAt(make([]byte, vfs.BlockBytes), blockOffset)
+		require.NoError(t, err)
+		writeSyncedValue(t, s, bytes.Repeat([]byte("x"), 5000))
+		// The zero padding of staleBlock replaces the header of the synced frame.
+		require.NoError(t, active.data.writeAt(staleBlock, blockOffset))
+		require.True(t, checkDataAfterLastFrame(t, fs, s, end))
 	})
 }
