@@ -3,6 +3,7 @@ package fencing
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,6 +163,7 @@ func TestRecoveryKeepsTheFirstBlockBeforeANewerForeignBlock(t *testing.T) {
 				requireFirstBlock := func(t require.TestingT) { require.Greater(t, len(actual), 10) }
 				if isForeign {
 					knownbug.ExpectFailure(t, "vault-1", requireFirstBlock)
+					require.Subset(t, slices.Concat(f.readArchives(testLog, true)...), values[len(actual):11])
 				} else {
 					requireFirstBlock(t)
 				}
