@@ -12,7 +12,7 @@
 - **Failed attempt:** ignoring the first run's timestamps too repaired every case, but failed `TestOlderFrameOfAnotherLogIsNoRun`. A newer foreign block
   before the log's frames leaves the same file as the log's frames before older foreign ones.
 - **What remains:** for a newer block with more records than the log, the recovery refuses and needs `--from`.
-  Since the fix of [vault-1](bug-vault-1-foreign-last-block.md), it also refuses an older foreign start of several blocks with more records than the log.
+  Since the fix of [vault-1](bug-vault-1-foreign-last-block.md), it also refuses an older foreign start of several blocks with more records than the log, and [more bytes than the rest](bug-remnant-1-foreign-start.md).
 - **Cost:** a frame inside a torn record of the first segment can lower the end that a store without a WAL reports, as it could already raise it.
   A torn survivor fetches one more chunk.
 - **Tests:** `TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock`. `TestRecoveryAvoidsANewerForeignBlockWithMoreRecordsThanTheLog` requires the refusal

@@ -41,19 +41,21 @@ func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
 	current, fileEnd, err := s.openSegmentFile(segmentStart)
 	defer current.close()
 	linkedEnd := from
+	var firstEnd Position
 	for start, found := from, true; found && err == nil; {
 		var end Position
 		end, err = current.findRunEnd(start, fileEnd)
 		if err != nil {
 			break
 		}
-		if end != start {
+		// Of two runs whose offsets contradict each other, a misdirected write is taken to have put the shorter one here.
+		isExcluded := start.Offset <= firstEnd.Offset && firstEnd.Byte > max(vfs.BlockBytes, end.Byte-start.Byte)
+		if end != start && !isExcluded {
 			runs = append(runs, Run{Extent{Start: start, End: end}, s, segmentStart})
 		}
-		if start.Byte == 0 && end.Byte <= vfs.BlockBytes {
-			// A misdirected write may have put this block here, so its offsets exclude no run. A first segment has no
-			// trimmed frames.
-			linkedEnd.Timestamp = end.Timestamp
+		if start.Byte == 0 {
+			// These frames may be of another log. A first segment has no trimmed frames.
+			firstEnd, linkedEnd.Timestamp = end, end.Timestamp
 		} else if start == from {
 			linkedEnd = end
 		}

@@ -109,6 +109,22 @@ func TestNewerLastBlockOfAShorterLogIsNoRun(t *testing.T) {
 	require.Empty(t, listUnlinkedExtents(t, s))
 }
 
+func TestLongerRunAfterAForeignStartOfTwoBlocksIsKept(t *testing.T) {
+	buildStream := func(timestamp int64, recordBytes, minBytes int) (data []byte, end Position) {
+		for len(data) < minBytes {
+			data, end = AppendFrame(data, end, Batch{Timestamp: timestamp, RecordCount: 1, Records: make([]byte, recordBytes)})
+		}
+		return data, end
+	}
+	data, end := buildStream(2, 1000, 6*vfs.BlockBytes)
+	foreign, _ := buildStream(1, 1, 2*vfs.BlockBytes)
+	copy(data, foreign[:2*vfs.BlockBytes])
+	s, _ := openWithoutCheckpoint(t, Position{}, data)
+	extents := listUnlinkedExtents(t, s)
+	require.Len(t, extents, 1)
+	require.Equal(t, end, extents[0].End)
+}
+
 func TestFrameInsideADamagedRecordWithAnIntactHeaderIsNoRun(t *testing.T) {
 	data := buildTwoFrames(0, buildTwoFrames(0, []byte("inner")))
 	data[frameHeaderSize] ^= 1

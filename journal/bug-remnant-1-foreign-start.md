@@ -1,0 +1,10 @@
+# remnant-1: a recovery served a foreign start of several blocks (partly open)
+
+- **Found by** the independent test of the fix of [vault-1](bug-vault-1-foreign-last-block.md), which brought it back, in 3 of 3 runs on real processes. v0.2.0 has it too.
+  The only store with frames had no WAL, and began with 8 KiB of an older log that held more records than the whole log. `weir log recover` served those 150 records.
+- **Cause:** a first run of more than one block excluded every later run with lower offsets, and so the log's own frames.
+- **Fix:** it excludes only a run that is also shorter. The store then ends with its own frames, and the recovery repairs or refuses it.
+- **What remains:** a foreign start that is longer than the log's remaining frames looks like a log with a foreign end. Without another store to compare, that is a case of
+  [frames-1](bug-frames-1-foreign-first-block.md).
+- **Cost:** a foreign end that is longer than all the frames before it sets the store's end.
+- **Test:** `TestLongerRunAfterAForeignStartOfTwoBlocksIsKept`.
