@@ -169,6 +169,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
+- [connect-4: a starting librdkafka consumer waits 5 minutes before it joins (partly open)](bug-connect-4-librdkafka-join.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [copies-1: a restart after a move archived replicas of logs that were once recovered](bug-copies-1-restart-after-a-move.md)
 - [copies-2: a crash during a deletion archived the stores of moved replicas](bug-copies-2-interrupted-deletion.md)

@@ -259,3 +259,24 @@ func TestNewKafkaJSClientIsNotRedirectedToStoppedNodes(t *testing.T) {
 		})
 	})
 }
+
+// librdkafka makes three attempts at the Metadata request of a join, and then waits for its periodic refresh.
+func TestMetadataRequestOfAJoinSurvivesTheEndOfAnIsolation(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		c.Isolate(c.Nodes[0])
+		time.Sleep(4 * time.Second)
+		time.AfterFunc(2*time.Second, c.Network.Heal)
+		request := &kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topicName)}}}
+		var err error
+		for range 3 {
+			b := connectBroker(t, c, c.Nodes[0])
+			b.sendRequest(request)
+			_, err = b.receiveResponse(request)
+			if err == nil {
+				break
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		knownbug.ExpectFailure(t, "connect-4", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
