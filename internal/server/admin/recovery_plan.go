@@ -43,7 +43,9 @@ func (s *Service) planRecovery(
 	ctx context.Context, state *catalog.State, log *catalog.Log, request *weirv1.RecoverLogRequest,
 ) (*recoveryPlan, error) {
 	plan := &recoveryPlan{isChosen: request.FromNode != ""}
-	if err := plan.checkNeed(s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)); err != nil {
+	surveyed := s.surveyLogs(ctx, state, []*catalog.Log{log})
+	s.confirmFollowers(ctx, surveyed, []*catalog.Log{log})
+	if err := plan.checkNeed(surveyed.viewLog(log)); err != nil {
 		return nil, err
 	}
 	candidates := listRecordHolders(state, log, request.FromNode)
@@ -69,7 +71,7 @@ func (s *Service) planRecovery(
 		return nil, err
 	}
 	// The survey follows the answers, so that it includes the replicas of a node that was starting.
-	surveyed := s.surveyLogs(ctx, state, []*catalog.Log{log})
+	surveyed = s.surveyLogs(ctx, state, []*catalog.Log{log})
 	for _, id := range candidates {
 		if surveyed.errs[id] != nil {
 			return nil, fmt.Errorf("%w: node %s did not report its replica of log %q; repeat the command",
@@ -155,6 +157,7 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 		logsByNode[id] = []uint64{uint64(log.ID)}
 	}
 	surveyed := s.surveyNodes(ctx, state, logsByNode)
+	s.confirmFollowers(ctx, surveyed, []*catalog.Log{log})
 	view := surveyed.viewLog(log)
 	if err := plan.checkNeed(view); err != nil {
 		return err

@@ -46,7 +46,7 @@ func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
 
 // confirmFollowers counts the followers that no node can call, but that their leader replicates to, in those of logs
 // that would otherwise seem unavailable. It asks the leaders again, because their first answers may precede the
-// followers' failure. Only reports may use the result.
+// followers' failure. Only reports and refusals may use the result.
 func (s *Service) confirmFollowers(ctx context.Context, surveyed *survey, logs []*catalog.Log) {
 	var views []*logView
 	logsByNode := map[ids.NodeID][]uint64{}

@@ -56,6 +56,8 @@ func TestStatusCountsAFollowerWithoutAGRPCPortOnlyWhileItWorks(t *testing.T) {
 				description, err := leader.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: testLog})
 				require.NoError(t, err)
 				require.NotContains(t, description.Problem, "unavailable")
+				_, err = leader.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog, Confirm: true})
+				require.ErrorContains(t, err, "has not lost its majority")
 			})
 		})
 	}
