@@ -39,6 +39,11 @@ A replica without a stored hash serves the frames once their repair has failed. 
 its own file, so its archive and a recovery without another copy accept the frames. The archive's export still reports a gap or an unreadable
 tail if the log had a second block. Two logs whose first appends are equal, including the timestamp, also have equal hashes.
 
+## A replica that has its records only in its WAL (remnant-2, open)
+
+An independent test showed, in 2 of 2 runs, that such a replica exports nothing to compare. The recovery of a store without a WAL then served 76 foreign records,
+as if no other replica were left. No fix was tried.
+
 ## Cost
 
 8 bytes in a checkpoint, and one comparison for each read. Without a stored hash, the first read of a log's first 256 KiB scans them.

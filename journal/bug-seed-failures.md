@@ -31,6 +31,7 @@ in these seconds.
 
 A peer that takes over half of the timeout gets a second connection and reports twice. A survey waits its whole timeout
 for a peer whose gRPC port drops packets, where it failed at once after the first 6 s. A suspected node costs nothing.
+In an independent test of such a peer, the status and most commands took about 2 s longer, and `weir log recover` up to 4 s.
 
 ### Test
 

@@ -18,5 +18,11 @@ The allowed queue shrank only while admitted appends queued, and otherwise grew 
 | That case on real processes | 2 of 3 | 0 of 3 |
 | The scenario in virtual time, with a second node frozen for 1.2 s | 3 of 10 | 1 of 10 |
 
-In 20 cold starts on disks of 3 MB/s, the lowest goodput fell from 1,200/s to 1,187, where the test needs 1,186. Independent tests had found regressions in
-[both earlier changes of admission](bug-flakes-4-cold-start.md), and there was no time for one of this change.
+In 20 cold starts on disks of 3 MB/s, the lowest goodput fell from 1,200/s to 1,187, where the test needs 1,186. In 300 more each, that test failed twice without the change and 4 times with it.
+
+An independent test then let the disks alternate between 5 MiB/s for 3 s and no limit for 0.8 s (throttle-1). With the change, 1,212 to 2,874 of 16,800 appends timed out in 5 of 5 runs,
+and 9 to 16% of the quiet logs' appends. Without it none did in 8 runs. The allowed queue and the capacity both grow while the disk is fast, and the limit is their product.
+
+## Test
+
+`TestRefusalsOfOnePublisherEndAfterAnOverload` is an expected failure. It repeats its case until the refusals last, up to 20 times.

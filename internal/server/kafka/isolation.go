@@ -76,7 +76,7 @@ func (s *Server) checkIsolation(sender *call, request kmsg.Request, response kms
 			return s.checkLeaderSearch(sender, request, response)
 		}
 	case *kmsg.FindCoordinatorResponse:
-		// KafkaJS asks the next broker after an error. Its consumer stops without a restart if all close the connection.
+		// KafkaJS asks the next broker after six errors. Its consumer stops without a restart if all close the connection.
 		if sender.mayBeLibrdkafka && lacksAllCoordinators(response) && s.isIsolated(sender.node) {
 			return errIsolated
 		}

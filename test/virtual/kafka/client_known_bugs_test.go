@@ -91,3 +91,26 @@ func TestRetriedCommitOverwritesNoLaterOne(t *testing.T) {
 		knownbug.ExpectFailure(t, "retried-commit", func(t require.TestingT) { require.EqualValues(t, 2, fetched.Offset) })
 	})
 }
+
+// A KafkaJS consumer makes six attempts at each broker, and stops without a restart if none names a coordinator.
+func TestKafkaJSFindsACoordinatorAfterALongSplit(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		findCoordinator := func(node *virtual.Node) int16 {
+			response := connectBroker(t, c, node).call(&kmsg.FindCoordinatorRequest{Version: 2, CoordinatorKey: "billing"})
+			return response.(*kmsg.FindCoordinatorResponse).ErrorCode
+		}
+		requireCode(t, nil, findCoordinator(c.Nodes[0]))
+		for _, node := range c.Nodes {
+			c.Isolate(node)
+		}
+		defer time.AfterFunc(150*time.Second, c.Network.Heal).Stop()
+		time.Sleep(4 * time.Second)
+		var codes []int16
+		for _, node := range c.Nodes {
+			for range 6 {
+				codes = append(codes, findCoordinator(node))
+			}
+		}
+		knownbug.ExpectFailure(t, "roster-2", func(t require.TestingT) { require.Contains(t, codes, int16(0)) })
+	})
+}
