@@ -37,7 +37,9 @@ All but the last ran on a model with a few nanoseconds of random delay for each 
 
 ## Cost
 
-A consumer that works in short bursts keeps a smaller window between them. It was not measured on real disks.
+A consumer that works in short bursts keeps a smaller window between them. An independent test compared 14 settings of throttled disks on real processes.
+Only a nearly saturated disk of 40 MiB/s differed: snapshots fell from about 14.9 to between 11.8 and 13.7 MiB/s, and the p99 of appends from between 361 and 957 ms
+to between 230 and 334 ms. Physical disks were not measured.
 
 ## Tests
 
