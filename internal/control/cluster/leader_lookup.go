@@ -26,7 +26,7 @@ type logLeader struct {
 
 // FindLeaders returns the known leaders of logs, of which it skips nil. If no replica on localNode knows one, it
 // takes the first answer of another replica that names a leader, so a frozen node delays nothing. It does not ask
-// skippedNodes.
+// skippedNodes. If there are any, it also asks each leader that it knows for a later one.
 func (c *Cluster) FindLeaders(
 	ctx context.Context, localNode *node.Node, logs []*catalog.Log, skippedNodes []ids.NodeID,
 ) map[ids.LogID]node.Leadership {
@@ -40,6 +40,11 @@ func (c *Cluster) FindLeaders(
 		}
 		if leader := localNode.FindLeadership(log.ID); log.ReplicaOn(localID) != 0 && leader.Node != 0 {
 			leaders[log.ID] = leader
+			// A suspected node may have taken over without informing this one.
+			if len(skippedNodes) > 0 && leader.Node != localID && !slices.Contains(skippedNodes, leader.Node) {
+				unanswered[log.ID] = true
+				queries[leader.Node] = append(queries[leader.Node], uint64(log.ID))
+			}
 		} else {
 			unanswered[log.ID] = true
 			for replica := range log.Replicas() {

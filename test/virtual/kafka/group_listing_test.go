@@ -63,6 +63,22 @@ func TestGroupIsListedThroughANodeWithoutALinkToItsCoordinator(t *testing.T) {
 	}
 }
 
+// The new coordinator cannot inform the bootstrap node, whose replica still names the former one.
+func TestGroupIsListedAfterItsCoordinatorMovesBehindACutLink(t *testing.T) {
+	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) {
+		response, err := c.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
+		require.NoError(t, err)
+		others := c.ListOthers(coordinator)
+		bootstrap, successor := others[0], others[1]
+		cutLink(c, bootstrap, successor)
+		time.Sleep(4 * time.Second)
+		_, err = coordinator.Admin.TransferLeader(t.Context(), &weirv1.TransferLeaderRequest{Log: response.Logs[0].Name, ToNode: successor.Name})
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+		requireCompleteListing(t, c, bootstrap)
+	})
+}
+
 func TestGroupIsListedThroughANodeWithoutALinkToItsOnlyReplica(t *testing.T) {
 	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
 		response, err := c.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
