@@ -355,7 +355,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [remnant-1: a recovery served a foreign start of several blocks (partly open)](bug-remnant-1-foreign-start.md)
 - [monitor-2: `weir log recover` forced the recovery of a log that committed (fixed)](bug-monitor-2-needless-recovery.md)
 - [roster-2: KafkaJS consumers stop after two minutes without a coordinator (open)](bug-roster-2-long-split.md)
-- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link (fixed)](bug-roster-3-stale-coordinator.md)
+- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link (partly open)](bug-roster-3-stale-coordinator.md)
+- [finale-1: the confirmation of a silent leader stalled producers (fixed)](bug-finale-1-slow-metadata.md)
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
 - [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)

@@ -6,5 +6,6 @@
 - **Fix:** it excludes only a run that is also shorter. The store then ends with its own frames, and the recovery repairs or refuses it.
 - **What remains:** a foreign start that is longer than the log's remaining frames looks like a log with a foreign end. Without another store to compare, that is a case of
   [frames-1](bug-frames-1-foreign-first-block.md).
-- **Cost:** a foreign end that is longer than all the frames before it sets the store's end.
+- **Cost:** a foreign end that is longer than all the frames before it sets the store's end. In an independent test (finale-2), a recovery therefore continued at 50 of 96 records,
+  and archived the others. That is a case of vault-1. With foreign writes of 16 KiB, 1 of 48 recoveries had a fault, against 5 before both fixes.
 - **Test:** `TestLongerRunAfterAForeignStartOfTwoBlocksIsKept`.

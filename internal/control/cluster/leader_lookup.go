@@ -17,6 +17,8 @@ const (
 	// leaderQueryTimeout limits how long a log without a leader delays the result for the others.
 	leaderQueryTimeout    = 250 * time.Millisecond
 	maxLogsPerLeaderQuery = 10_000
+	// leaderConfirmationTimeout limits the wait for a known leader. A Kafka connection's later requests wait that long too.
+	leaderConfirmationTimeout = 25 * time.Millisecond
 )
 
 type logLeader struct {
@@ -55,7 +57,13 @@ func (c *Cluster) FindLeaders(
 	for _, id := range skippedNodes {
 		delete(queries, id)
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
+	timeout := leaderConfirmationTimeout
+	for log := range unanswered {
+		if leaders[log].Node == 0 {
+			timeout = leaderQueryTimeout
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers := make(chan []logLeader, len(queries))
 	for id, logIDs := range queries {

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -63,19 +64,47 @@ func TestGroupIsListedThroughANodeWithoutALinkToItsCoordinator(t *testing.T) {
 	}
 }
 
-// The new coordinator cannot inform the bootstrap node, whose replica still names the former one.
+// moveCoordinatorBehindACutLink returns a node that the new coordinator cannot inform, so its replica names the former one.
+func moveCoordinatorBehindACutLink(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) *virtual.Node {
+	response, err := c.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
+	require.NoError(t, err)
+	others := c.ListOthers(coordinator)
+	bootstrap, successor := others[0], others[1]
+	cutLink(c, bootstrap, successor)
+	time.Sleep(4 * time.Second)
+	_, err = coordinator.Admin.TransferLeader(t.Context(), &weirv1.TransferLeaderRequest{Log: response.Logs[0].Name, ToNode: successor.Name})
+	require.NoError(t, err)
+	time.Sleep(100 * time.Millisecond)
+	return bootstrap
+}
+
 func TestGroupIsListedAfterItsCoordinatorMovesBehindACutLink(t *testing.T) {
 	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) {
-		response, err := c.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
-		require.NoError(t, err)
-		others := c.ListOthers(coordinator)
-		bootstrap, successor := others[0], others[1]
-		cutLink(c, bootstrap, successor)
+		requireCompleteListing(t, c, moveCoordinatorBehindACutLink(t, c, coordinator))
+	})
+}
+
+func TestDistantNodeListsACoordinatorThatHasMovedBehindACutLink(t *testing.T) {
+	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) {
+		bootstrap := moveCoordinatorBehindACutLink(t, c, coordinator)
+		c.Network.SetLink(coordinator.Name, bootstrap.Name, network.Conditions{Delay: 40 * time.Millisecond})
+		metadata := connectBroker(t, c, bootstrap).call(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}})
+		knownbug.ExpectFailure(t, "roster-3", func(t require.TestingT) { require.Len(t, metadata.(*kmsg.MetadataResponse).Brokers, 3) })
+	})
+}
+
+// The request would hold up the appends behind it on its connection.
+func TestMetadataBesideADeadNodeWaitsOnlyBrieflyForASilentLeader(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		followers := c.ListOthers(leader)
+		followers[1].Kill()
 		time.Sleep(4 * time.Second)
-		_, err = coordinator.Admin.TransferLeader(t.Context(), &weirv1.TransferLeaderRequest{Log: response.Logs[0].Name, ToNode: successor.Name})
-		require.NoError(t, err)
-		time.Sleep(100 * time.Millisecond)
-		requireCompleteListing(t, c, bootstrap)
+		b := connectBroker(t, c, followers[0])
+		leader.SetFrozen(true)
+		defer leader.SetFrozen(false)
+		startTime := time.Now()
+		requireCode(t, nil, b.getMetadata(topicName).Topics[0].Partitions[0].ErrorCode)
+		require.Less(t, time.Since(startTime), 100*time.Millisecond)
 	})
 }
 
