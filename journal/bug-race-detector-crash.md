@@ -13,3 +13,8 @@ That is from reading the runtime. [Go issue 78156](https://github.com/golang/go/
 - `GOMAXPROCS=1` would prevent it, but `test/virtual` already takes many minutes on ten threads.
 - An overlay of the runtime would tie CI to one patch release.
 - **Chosen:** `.ci/run` repeats the crashed packages once, and only if no test failed or panicked and no race was reported.
+
+## A second caller
+
+`TestKafkaJSFindsACoordinatorAfterALongSplit` crashed in `SlotLock` too, about once in 30 runs, below `runtime.(*timer).modify`. gRPC's idle timers then restart with
+a duration of 0, which runs them at once. `.ci/run` recognizes that caller as well.
