@@ -281,9 +281,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
 - [late-commit: a refused change of a topic takes effect](bug-late-commit-refused-topic-change.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
-- [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
-- [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
-- [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
@@ -331,6 +328,17 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [restores-3: two restores of one copy assigned the same node IDs and replica IDs](bug-restores-3-repeated-ids.md)
 - [restores-7: a restored node that waited for the catalog blocked its recovery](bug-restores-7-waiting-node.md)
 - [empty-send: KafkaJS resolves a send that it has not sent (open)](bug-empty-send-kafkajs.md)
+- [finale-1: the confirmation of a silent leader stalled producers (fixed)](bug-finale-1-slow-metadata.md)
+- [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
+- [ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-1-renewed-send-time.md)
+- [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
+- [ledger-2: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-2-refused-for-a-whole-term.md)
+- [ledger-3: a shrink kept the replicas on full disks (fixed)](bug-ledger-3-shrink-onto-full-disks.md)
+- [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
+- [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
+- [monitor-1: a shrink beside a slow node gave one zone the majority (fixed)](bug-monitor-1-shrink-lost-a-zone.md)
+- [monitor-2: `weir log recover` forced the recovery of a log that committed (fixed)](bug-monitor-2-needless-recovery.md)
+- [remnant-1: a recovery served a foreign start of several blocks (partly open)](bug-remnant-1-foreign-start.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [retries-1: a leader that had just started stored a delayed keyed append again](bug-retries-1-send-time-before-start.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
@@ -339,25 +347,13 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [review-leads-4: `log recover --yes` omits a paused node](bug-review-leads-4-omitted-node.md)
 - [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
+- [roster-2: KafkaJS consumers stop after two minutes without a coordinator (open)](bug-roster-2-long-split.md)
+- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link (partly open)](bug-roster-3-stale-coordinator.md)
 - [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
 - [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
-- [seed-failures: two of about 10,000 seeds fail (open)](bug-seed-failures.md)
-- [ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-1-renewed-send-time.md)
-- [ledger-2: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-2-refused-for-a-whole-term.md)
-- [ledger-3: a shrink kept the replicas on full disks (fixed)](bug-ledger-3-shrink-onto-full-disks.md)
-- [vault-1: a recovery passed over the longest history if it ended in another log's block (fixed)](bug-vault-1-foreign-last-block.md)
-- [monitor-1: a shrink beside a slow node gave one zone the majority (fixed)](bug-monitor-1-shrink-lost-a-zone.md)
-- [vault-1: a recovery passed over the longest history if it ended in another log's block (partly open)](bug-vault-1-foreign-last-block.md)
-- [vault-2: `weir archive export --data-dir` failed on a read-only mount (fixed)](bug-vault-2-read-only-export.md)
-- [remnant-1: a recovery served a foreign start of several blocks (partly open)](bug-remnant-1-foreign-start.md)
-- [monitor-2: `weir log recover` forced the recovery of a log that committed (fixed)](bug-monitor-2-needless-recovery.md)
-- [roster-2: KafkaJS consumers stop after two minutes without a coordinator (open)](bug-roster-2-long-split.md)
-- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link (partly open)](bug-roster-3-stale-coordinator.md)
-- [finale-1: the confirmation of a silent leader stalled producers (fixed)](bug-finale-1-slow-metadata.md)
-- [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
 - [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
@@ -409,6 +405,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [upgrades-5: `weir node decommission` succeeded while the node had a log's only copy](bug-upgrades-5-early-decommissioning.md)
 - [upgrades-6: a restored node archives an intact log whose replica has left and returned](bug-upgrades-6-needless-archive.md)
 - [upgrades-7: `weir node drain` printed "leads no logs" for a node that led one](bug-upgrades-7-early-drain.md)
+- [vault-1: a recovery passed over the longest history if it ended in another log's block (partly open)](bug-vault-1-foreign-last-block.md)
+- [vault-2: `weir archive export --data-dir` failed on a read-only mount (fixed)](bug-vault-2-read-only-export.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
 - [A new log with a live majority answered `busy`](bug-weakened-tests-new-log-busy.md)
 - [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)
