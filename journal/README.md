@@ -330,11 +330,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [empty-send: KafkaJS resolves a send that it has not sent (open)](bug-empty-send-kafkajs.md)
 - [finale-1: the confirmation of a silent leader stalled producers (fixed)](bug-finale-1-slow-metadata.md)
 - [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
-- [ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-1-renewed-send-time.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
-- [ledger-2: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-2-refused-for-a-whole-term.md)
-- [ledger-3: a shrink kept the replicas on full disks (fixed)](bug-ledger-3-shrink-onto-full-disks.md)
 - [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
+- [ledger-4: a forwarder's retries renewed the send time of a keyed append (fixed)](bug-ledger-4-renewed-send-time.md)
+- [ledger-5: a keyed append waited until its deadline at a new leader (fixed)](bug-ledger-5-refused-for-a-whole-term.md)
+- [ledger-6: a shrink kept the replicas on full disks (fixed)](bug-ledger-6-shrink-onto-full-disks.md)
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [monitor-1: a shrink beside a slow node gave one zone the majority (fixed)](bug-monitor-1-shrink-lost-a-zone.md)
 - [monitor-2: `weir log recover` forced the recovery of a log that committed (fixed)](bug-monitor-2-needless-recovery.md)

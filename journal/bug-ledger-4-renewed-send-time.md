@@ -1,4 +1,4 @@
-# ledger-1: a forwarder's retries renewed the send time of a keyed append (fixed)
+# ledger-4: a forwarder's retries renewed the send time of a keyed append (fixed)
 
 - **Found by** the independent test of the fix of [delayed keyed appends](bug-delayed-key-raised-window.md), in 4 of 4 runs on real processes. A unary append
   with `send_time` was delayed across a raise of the window, and reached a forwarding node while the leader was paused. It was stored twice.

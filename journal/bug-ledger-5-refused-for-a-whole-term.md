@@ -1,4 +1,4 @@
-# ledger-2: a keyed append waited until its deadline at a new leader (fixed)
+# ledger-5: a keyed append waited until its deadline at a new leader (fixed)
 
 - **Found by** the independent test of the fix of [delayed keyed appends](bug-delayed-key-raised-window.md), which caused it, in 3 of 3 runs on real processes.
   A punctual unary append with `send_time` waited for 15.6 s after its forwarder had won an election of over 1 s. Other appends to that node succeeded.
