@@ -12,8 +12,10 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 has the formats of v0.3.0.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 has the formats of v0.4.0. A log uses them only after its committed upgrade entry.
+	ClusterVersion4 ClusterVersion = 4
 	// MaxClusterVersion is the highest version that this program supports. A new cluster starts at it.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
 
 // DecodeClusterVersion converts the cluster version field of a message, which v0.1.0 leaves at zero.

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected failures.
+// Package knownbug marks the tests of docs/known-issues.md as expected failures.
 package knownbug
 
 import (
@@ -26,7 +26,7 @@ func ExpectFailure(t Reporter, bugID string, check func(t require.TestingT)) {
 	running.Go(func() { check(&recorder) })
 	running.Wait()
 	if len(recorder.failures) == 0 {
-		t.Errorf("bug %s no longer shows: make this an ordinary test, and remove the bug from README.md", bugID)
+		t.Errorf("bug %s no longer shows: make this an ordinary test, and remove the bug from docs/known-issues.md", bugID)
 		return
 	}
 	t.Logf("expected failure of bug %s: %s", bugID, strings.Join(recorder.failures, "\n"))
