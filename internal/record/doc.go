@@ -3,12 +3,15 @@
 // A batch is the concatenation of its encoded records, with no header: the enclosing entry or segment
 // frame holds the record count, the checksum and the format version. One record is
 //
-//	uvarint(len(key)) key uvarint(len(value)) value uvarint(headerCount) header...
+//	uvarint(len(key)) key uvarint(len(value)) value [extension] uvarint(headerCount) header...
 //
 // and one header is uvarint(len(name)) name uvarint(len(value)) value. An empty key means no key.
 //
 // Kafka tells null from empty. An empty field is therefore marked, by a length of zero in two bytes, if it is a key
 // that is not null, or a value that is null. A decoder that does not know the mark reads an empty field.
+//
+// The extension is the bytes 0x81 0x00 and the producer's timestamp as a zigzag varint. No encoder writes a header count
+// in such a needlessly long form, so a batch needs no flag for it. The other forms of that kind are reserved.
 //
 // Decoding copies nothing: decoded records alias the batch. No input makes a decoder panic.
 package record

@@ -64,6 +64,11 @@ type Record struct {
 	// HasEmptyKey means that Key is empty but not null, and HasNullValue that Value is null. Each requires that
 	// its field has no bytes.
 	HasEmptyKey, HasNullValue bool
+	// HasProducerTime means that the producer gave the record a timestamp. Encoding it needs ids.ClusterVersion4.
+	HasProducerTime bool
+	// ProducerTime is that timestamp in milliseconds since the Unix epoch, and 0 without HasProducerTime. It may have any
+	// value, and need not increase within a log.
+	ProducerTime int64
 }
 
 // Stored is a record together with the position and time that its log assigned.
@@ -76,11 +81,15 @@ type Stored struct {
 
 // EncodedSize returns the number of bytes that Append adds for r.
 func (r Record) EncodedSize() int {
-	return fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
+	size := fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
 		uvarintSize(r.Headers.count) + len(r.Headers.encoded)
+	if r.HasProducerTime {
+		size += computeProducerTimeSize(r.ProducerTime)
+	}
+	return size
 }
 
-// Hash returns a hash of the key, the value and the headers. Replicated state contains it, so it must not change.
+// Hash returns a hash of only the key, the value and the headers. Replicated state contains it, so it must not change.
 func (r Record) Hash() uint64 {
 	return xxh3.HashSeed(r.Headers.encoded, xxh3.HashSeed(r.Key, xxh3.Hash(r.Value)))
 }
@@ -98,6 +107,9 @@ func BatchSize(records []Record) int {
 func Append(batch []byte, r Record) []byte {
 	batch = appendMarkableField(batch, r.Key, r.HasEmptyKey)
 	batch = appendMarkableField(batch, r.Value, r.HasNullValue)
+	if r.HasProducerTime {
+		batch = appendProducerTime(batch, r.ProducerTime)
+	}
 	batch = binary.AppendUvarint(batch, uint64(r.Headers.count))
 	return append(batch, r.Headers.encoded...)
 }
@@ -133,6 +145,11 @@ type Iterator struct {
 	headers    Headers
 	err        error
 
+	// extensionStart and extensionEnd are the distances from the extension's bounds to the end of the batch. They are
+	// equal if the record has none.
+	extensionStart, extensionEnd int
+	producerTime                 int64
+
 	hasEmptyKey, hasNullValue bool
 }
 
@@ -148,6 +165,9 @@ func (it *Iterator) Next() bool {
 	it.hasEmptyKey = isMarked(it.remaining)
 	it.hasNullValue = isMarked(rest)
 	value, rest, valueOK := cutField(rest)
+	it.extensionStart = len(rest)
+	it.producerTime, rest = cutProducerTime(rest)
+	it.extensionEnd = len(rest)
 	headerCount, countSize := binary.Uvarint(rest)
 	if !keyOK || !valueOK || countSize <= 0 || headerCount > uint64(len(rest)) {
 		return it.setMalformed()
@@ -179,6 +199,11 @@ func (it *Iterator) setMalformed() bool {
 // Key returns the current record's key.
 func (it *Iterator) Key() []byte { return it.key }
 
+// ProducerTime returns the current record's Record.ProducerTime and Record.HasProducerTime.
+func (it *Iterator) ProducerTime() (unixMilliseconds int64, isPresent bool) {
+	return it.producerTime, it.extensionStart != it.extensionEnd
+}
+
 // Record returns the current record.
 func (it *Iterator) Record() Record {
 	var r Record
@@ -193,6 +218,7 @@ func (it *Iterator) LoadRecord(target *Record) {
 	target.Headers = it.headers
 	target.HasEmptyKey = it.hasEmptyKey
 	target.HasNullValue = it.hasNullValue
+	target.ProducerTime, target.HasProducerTime = it.ProducerTime()
 }
 
 // RemainingBytes returns the size of the records after the current one.

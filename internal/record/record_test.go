@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,10 @@ var sampleRecords = []Record{
 	{Value: []byte("line\r\n\x00")},
 	{Key: []byte("k"), Value: bytes.Repeat([]byte{0xff}, 128)},
 	{Key: bytes.Repeat([]byte{1}, 127), Headers: createHeaders(sampleHeaders)},
+	{HasProducerTime: true},
+	{HasProducerTime: true, ProducerTime: -1, HasEmptyKey: true, HasNullValue: true},
+	{HasProducerTime: true, ProducerTime: math.MinInt64, Value: []byte("v")},
+	{HasProducerTime: true, ProducerTime: math.MaxInt64, Headers: createHeaders(sampleHeaders[:1])},
 }
 
 var sampleHeaders = [][2]string{{"a", "1"}, {"a", ""}, {"", ""}}

@@ -1,0 +1,37 @@
+package record
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+)
+
+func TestEventTimeFallsBackToTheLogsTimestamp(t *testing.T) {
+	const timestamp = int64(50 * time.Millisecond)
+	early, late := Record{HasProducerTime: true, ProducerTime: -1}, Record{HasProducerTime: true, ProducerTime: 70}
+	require.EqualValues(t, -1, (&Stored{Record: early, Timestamp: timestamp}).EventTime())
+	require.EqualValues(t, 50, (&Stored{Timestamp: timestamp}).EventTime())
+	for expected, records := range map[int64][]Record{
+		math.MinInt64: nil, -1: {early}, 50: {early, {}}, 70: {late, {}, early},
+	} {
+		require.Equal(t, expected, FindMaxEventTime(AppendBatch(nil, records), timestamp))
+	}
+}
+
+func TestContentHashIgnoresOnlyProducerTimes(t *testing.T) {
+	for _, repetitionCount := range []int{1, 100} {
+		records := slices.Repeat(sampleRecords, repetitionCount)
+		batch := AppendBatch(nil, records)
+		for index := range records {
+			records[index].HasProducerTime = false
+		}
+		plainBatch := AppendBatch(nil, records)
+		require.Equal(t, xxh3.Hash(plainBatch), HashContents(batch))
+		require.Equal(t, xxh3.Hash(plainBatch), HashContents(plainBatch))
+		require.Zero(t, testing.AllocsPerRun(10, func() { HashContents(batch) }))
+	}
+}
