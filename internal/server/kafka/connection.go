@@ -45,6 +45,8 @@ type exchange struct {
 	header requestHeader
 	// heldBytes is charged to the connection, with exchangeBytes, until the request is answered.
 	heldBytes int
+	// blocksProduce means that the exchange is counted in connection.produceBlockers.
+	blocksProduce bool
 	// ready is closed once buildResponse does not block. It is nil if buildResponse may always block.
 	ready <-chan struct{}
 	// buildResponse is called once, even if the connection has ended. It returns nil if there is no response.
@@ -57,6 +59,8 @@ type connection struct {
 	// stream is socket, or TLS over it.
 	stream    net.Conn
 	exchanges chan *exchange
+	// produceBlockers counts the exchanges that must end before the reader submits a Produce request.
+	produceBlockers sync.WaitGroup
 
 	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, droppedBatches and lengthBuffer belong to the reader.
 	session               session
@@ -99,6 +103,9 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 			cancel(err)
 		}
 		socket.HoldBytes(-int64(exchangeBytes + pending.heldBytes))
+		if pending.blocksProduce {
+			c.produceBlockers.Done()
+		}
 	}
 	_ = c.flush() // The connection ends either way.
 	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
@@ -129,6 +136,9 @@ func (c *connection) readRequests(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", errProtocol, err)
 		}
 		c.socket.HoldBytes(int64(exchangeBytes + pending.heldBytes))
+		if pending.blocksProduce {
+			c.produceBlockers.Add(1)
+		}
 		c.exchanges <- pending
 		c.readGap.recordInterval(readTime, time.Now())
 	}

@@ -87,6 +87,11 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	case header.key == kmsg.SASLHandshake || header.key == kmsg.SASLAuthenticate:
 		response, err := c.authenticate(ctx, request, body)
 		return newAnsweredExchange(header, response), err
+	case header.key == kmsg.Produce:
+		c.produceBlockers.Wait()
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 	}
 	sender := call{session: c.session, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
 	sender.mayBeKafkaJSBootstrap, c.mayBeKafkaJSBootstrap = c.mayBeKafkaJSBootstrap, false
@@ -103,6 +108,8 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
 	if err == nil {
 		pending.heldBytes = len(clientID) + min(len(body), unreservedBodyBytes)
+		// Producers send Metadata between their appends. It changes nothing, and no append changes its response.
+		pending.blocksProduce = header.key != kmsg.Metadata
 	}
 	return pending, err
 }

@@ -88,12 +88,15 @@ func (b broker) fetch(request *kmsg.FetchRequest) kmsg.FetchResponseTopicPartiti
 	return b.call(request).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
-func (b broker) listOffset(topic string, timestamp int64) kmsg.ListOffsetsResponseTopicPartition {
-	b.t.Helper()
-	request := &kmsg.ListOffsetsRequest{Version: 3, ReplicaID: -1, Topics: []kmsg.ListOffsetsRequestTopic{
+func newListOffsetsRequest(topic string, timestamp int64) *kmsg.ListOffsetsRequest {
+	return &kmsg.ListOffsetsRequest{Version: 3, ReplicaID: -1, Topics: []kmsg.ListOffsetsRequestTopic{
 		{Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Timestamp: timestamp}}},
 	}}
-	return b.call(request).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0]
+}
+
+func (b broker) listOffset(topic string, timestamp int64) kmsg.ListOffsetsResponseTopicPartition {
+	b.t.Helper()
+	return b.call(newListOffsetsRequest(topic, timestamp)).(*kmsg.ListOffsetsResponse).Topics[0].Partitions[0]
 }
 
 // getMetadata lists all topics if topics is empty.
