@@ -61,6 +61,12 @@ func TestReusedBatchKeepsNothingOfEarlierResponses(t *testing.T) {
 			{Offset: 3, TimestampUnixNanos: 6}, {Offset: 4, Key: []byte("k"), TimestampUnixNanos: 6},
 			{Offset: 5, TimestampUnixNanos: -7},
 		},
+		{
+			{Offset: 6, TimestampUnixNanos: 8, ProducerTimestampUnixMillis: new(int64(0))},
+			{Offset: 7, TimestampUnixNanos: 8, ProducerTimestampUnixMillis: new(int64(-1))},
+			{Offset: 8, TimestampUnixNanos: 8, ProducerTimestampUnixMillis: new(int64(9)), NullValue: new(true)},
+		},
+		{{Offset: 9, TimestampUnixNanos: 8}},
 	} {
 		wire, err := weirv1.Codec{}.Marshal(&weirv1.TailResponse{Records: records})
 		require.NoError(t, err)

@@ -17,6 +17,8 @@ type StoredRecord struct {
 	Offset uint64
 	// Timestamp is assigned by the leader and never decreases within a log.
 	Timestamp time.Time
+	// ProducerTimestamp is the time that a Kafka producer gave the record, or the zero value if the log stored none.
+	ProducerTimestamp time.Time
 }
 
 // Position is where a read starts. The zero value is the oldest record that retention has kept.

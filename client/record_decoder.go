@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -67,17 +68,23 @@ func (d *recordDecoder) decodePlain(item []byte, target *StoredRecord) bool {
 	target.Offset, item = cutVarintField(item, wiretag.RecordOffset)
 	target.Key, item = cutBytesField(item, wiretag.RecordKey)
 	target.Value, item = cutBytesField(item, wiretag.RecordValue)
-	if len(item) == 0 {
-		return false
-	}
-	if string(item) != string(d.timestampField) {
+	if len(d.timestampField) == 0 || !bytes.HasPrefix(item, d.timestampField) {
 		unixNanos, rest := cutVarintField(item, wiretag.RecordTimestamp)
-		if len(rest) > 0 {
+		if len(rest) == len(item) {
 			return false
 		}
-		d.timestampField, d.timestamp = item, time.Unix(0, int64(unixNanos))
+		d.timestampField, d.timestamp = item[:len(item)-len(rest)], time.Unix(0, int64(unixNanos))
 	}
 	target.Timestamp = d.timestamp
+	item = item[len(d.timestampField):]
+	if len(item) == 0 {
+		return true
+	}
+	unixMilliseconds, rest := cutVarintField(item, wiretag.RecordProducerTimestamp)
+	if len(rest) > 0 {
+		return false
+	}
+	target.ProducerTimestamp = time.UnixMilli(int64(unixMilliseconds))
 	return true
 }
 
@@ -106,6 +113,9 @@ func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
 	r.Value = slices.Clip(message.Value)
 	r.NullValue = message.GetNullValue()
 	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
+	if message.ProducerTimestampUnixMillis != nil {
+		r.ProducerTimestamp = time.UnixMilli(*message.ProducerTimestampUnixMillis)
+	}
 	for _, header := range message.Headers {
 		r.Headers = append(r.Headers, Header{Key: header.Key, Value: slices.Clip(header.Value)})
 	}

@@ -170,10 +170,15 @@ func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord)
 			stored.TimestampUnixNanos, 10)
 	}
 	output = append(append(output, `],"timestampUnixNanos":"`...), e.timestampText...)
+	output = append(output, '"')
 	if stored.GetNullValue() {
-		return append(output, `","nullValue":true}`...)
+		output = append(output, `,"nullValue":true`...)
 	}
-	return append(output, `"}`...)
+	if stored.ProducerTimestampUnixMillis != nil {
+		output = append(output, `,"producerTimestampUnixMillis":"`...)
+		output = append(strconv.AppendInt(output, *stored.ProducerTimestampUnixMillis, 10), '"')
+	}
+	return append(output, '}')
 }
 
 // appendBase64 uses vector instructions, which encoding/base64 does not.

@@ -13,7 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/record"
 )
 
-// convertRecords returns the API form of records, which aliases their keys and values. Their Headers are
+// convertRecords returns the API form of records, which aliases them. Their Headers are
 // empty; see setHeaderFields.
 func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	storage := make([]weirv1.StoredRecord, len(records))
@@ -27,6 +27,9 @@ func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 		target.Value = source.Value
 		if source.HasNullValue {
 			target.NullValue = new(true)
+		}
+		if source.HasProducerTime {
+			target.ProducerTimestampUnixMillis = &source.ProducerTime
 		}
 		if sizeBytes := computeHeaderFieldsSize(source.Headers); sizeBytes > 0 {
 			setHeaderFields(target, appendHeaderFields(make([]byte, 0, sizeBytes), source.Headers))
@@ -121,15 +124,22 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 		}
 		output = append(output, timestampField...)
 		output = append(output, getNullValueField(stored)...)
+		if stored.HasProducerTime {
+			output = binary.AppendUvarint(append(output, wiretag.RecordProducerTimestamp), uint64(stored.ProducerTime))
+		}
 	}
 	count, err := r.buildTrailer().MarshalToSizedBufferVT(destination)
 	return len(output) + count, err
 }
 
 func computeRecordSize(stored *record.Stored) int {
-	return computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
+	sizeBytes := computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
 		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value) + computeHeaderFieldsSize(stored.Headers) +
 		len(getNullValueField(stored))
+	if stored.HasProducerTime {
+		sizeBytes += 1 + protowire.SizeVarint(uint64(stored.ProducerTime))
+	}
+	return sizeBytes
 }
 
 var nullValueField = []byte{wiretag.RecordNullValue, 1}

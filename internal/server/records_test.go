@@ -23,12 +23,16 @@ func drawRecords(t *rapid.T) []record.Stored {
 		return headers
 	})
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) record.Stored {
-		return record.Stored{
+		stored := record.Stored{
 			Record: record.Record{
 				Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), Headers: headers.Draw(t, "headers"),
 			},
 			Offset: rapid.Uint64().Draw(t, "offset"), Timestamp: rapid.Int64().Draw(t, "timestamp"),
 		}
+		if rapid.Bool().Draw(t, "hasProducerTime") {
+			stored.HasProducerTime, stored.ProducerTime = true, rapid.Int64().Draw(t, "producerTime")
+		}
+		return stored
 	}), 0, 5).Draw(t, "records")
 }
 
@@ -37,6 +41,9 @@ func convertFully(records []record.Stored) (converted []*weirv1.StoredRecord) {
 	for _, source := range records {
 		target := &weirv1.StoredRecord{
 			Offset: source.Offset, TimestampUnixNanos: source.Timestamp, Key: source.Key, Value: source.Value,
+		}
+		if source.HasProducerTime {
+			target.ProducerTimestampUnixMillis = new(source.ProducerTime)
 		}
 		for name, value := range source.Headers.All() {
 			target.Headers = append(target.Headers, &weirv1.Header{Key: string(name), Value: value})

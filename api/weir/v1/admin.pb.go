@@ -92,8 +92,10 @@ type LogSettings struct {
 	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// 0 selects the default of 2 minutes.
 	IdempotencyWindowMs uint64 `protobuf:"varint,3,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3" json:"idempotency_window_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Discards the timestamps of Kafka producers, like message.timestamp.type=LogAppendTime. It needs cluster version 4.
+	KafkaLogAppendTime bool `protobuf:"varint,10,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3" json:"kafka_log_append_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogSettings) Reset() {
@@ -145,6 +147,13 @@ func (x *LogSettings) GetIdempotencyWindowMs() uint64 {
 		return x.IdempotencyWindowMs
 	}
 	return 0
+}
+
+func (x *LogSettings) GetKafkaLogAppendTime() bool {
+	if x != nil {
+		return x.KafkaLogAppendTime
+	}
+	return false
 }
 
 // Log is a log's entry in the catalog.
@@ -1592,11 +1601,12 @@ type UpdateLogRequest struct {
 	// States that no Kafka consumer without leader epochs still holds an offset from before the log's last forced
 	// recovery. Such clients can then fetch and commit again.
 	KafkaConsumersStopped bool `protobuf:"varint,7,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
-	// If not empty, the log must be partition 0 of this Kafka topic, and one change sets retention_bytes, retention_ms and
-	// idempotency_window_ms of all its partitions. It needs confirm, and permits no other change.
-	KafkaTopic    string `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not empty, the log must be partition 0 of this Kafka topic, and one change sets the LogSettings of all its
+	// partitions. It needs confirm, and permits no other change.
+	KafkaTopic         string `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
+	KafkaLogAppendTime *bool  `protobuf:"varint,20,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3,oneof" json:"kafka_log_append_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UpdateLogRequest) Reset() {
@@ -1683,6 +1693,13 @@ func (x *UpdateLogRequest) GetKafkaTopic() string {
 		return x.KafkaTopic
 	}
 	return ""
+}
+
+func (x *UpdateLogRequest) GetKafkaLogAppendTime() bool {
+	if x != nil && x.KafkaLogAppendTime != nil {
+		return *x.KafkaLogAppendTime
+	}
+	return false
 }
 
 type UpdateLogResponse struct {
@@ -4384,11 +4401,13 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\x8d\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\xc0\x01\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
-	"\x15idempotency_window_ms\x18\x03 \x01(\x04R\x13idempotencyWindowMs\"\x96\x01\n" +
+	"\x15idempotency_window_ms\x18\x03 \x01(\x04R\x13idempotencyWindowMs\x121\n" +
+	"\x15kafka_log_append_time\x18\n" +
+	" \x01(\bR\x12kafkaLogAppendTime\"\x96\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
@@ -4527,7 +4546,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
 	"\x10recovery_offsets\x18\n" +
 	" \x03(\x04R\x0frecoveryOffsets\x12/\n" +
-	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\"\xa3\x03\n" +
+	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\"\xf5\x03\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -4537,11 +4556,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x126\n" +
 	"\x17kafka_consumers_stopped\x18\a \x01(\bR\x15kafkaConsumersStopped\x12\x1f\n" +
 	"\vkafka_topic\x18\b \x01(\tR\n" +
-	"kafkaTopicB\x10\n" +
+	"kafkaTopic\x126\n" +
+	"\x15kafka_log_append_time\x18\x14 \x01(\bH\x04R\x12kafkaLogAppendTime\x88\x01\x01B\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +
-	"\x16_idempotency_window_ms\"\x13\n" +
+	"\x16_idempotency_window_msB\x18\n" +
+	"\x16_kafka_log_append_time\"\x13\n" +
 	"\x11UpdateLogResponse\"\\\n" +
 	"\x12MoveReplicaRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1b\n" +

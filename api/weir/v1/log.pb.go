@@ -156,9 +156,11 @@ type StoredRecord struct {
 	// Assigned by the leader. It never decreases within a log.
 	TimestampUnixNanos int64 `protobuf:"varint,5,opt,name=timestamp_unix_nanos,json=timestampUnixNanos,proto3" json:"timestamp_unix_nanos,omitempty"`
 	// Present, and true, if the record was appended with a null value.
-	NullValue     *bool `protobuf:"varint,6,opt,name=null_value,json=nullValue,proto3,oneof" json:"null_value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NullValue *bool `protobuf:"varint,6,opt,name=null_value,json=nullValue,proto3,oneof" json:"null_value,omitempty"`
+	// The timestamp that a Kafka producer gave the record, if the log stored one. It can have any value, in any order.
+	ProducerTimestampUnixMillis *int64 `protobuf:"varint,7,opt,name=producer_timestamp_unix_millis,json=producerTimestampUnixMillis,proto3,oneof" json:"producer_timestamp_unix_millis,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -231,6 +233,13 @@ func (x *StoredRecord) GetNullValue() bool {
 		return *x.NullValue
 	}
 	return false
+}
+
+func (x *StoredRecord) GetProducerTimestampUnixMillis() int64 {
+	if x != nil && x.ProducerTimestampUnixMillis != nil {
+		return *x.ProducerTimestampUnixMillis
+	}
+	return 0
 }
 
 // Producer numbers the appends of one client to one log, so that a retry returns the original offset.
@@ -2350,7 +2359,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"null_value\x18\x04 \x01(\bR\tnullValue\"0\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xde\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x02\n" +
 	"\fStoredRecord\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2358,8 +2367,10 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\v2\x0f.weir.v1.HeaderR\aheaders\x120\n" +
 	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\x12\"\n" +
 	"\n" +
-	"null_value\x18\x06 \x01(\bH\x00R\tnullValue\x88\x01\x01B\r\n" +
-	"\v_null_value\"\xd2\x01\n" +
+	"null_value\x18\x06 \x01(\bH\x00R\tnullValue\x88\x01\x01\x12H\n" +
+	"\x1eproducer_timestamp_unix_millis\x18\a \x01(\x03H\x01R\x1bproducerTimestampUnixMillis\x88\x01\x01B\r\n" +
+	"\v_null_valueB!\n" +
+	"\x1f_producer_timestamp_unix_millis\"\xd2\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +

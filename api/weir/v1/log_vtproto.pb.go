@@ -166,6 +166,11 @@ func (m *StoredRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProducerTimestampUnixMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProducerTimestampUnixMillis))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NullValue != nil {
 		i--
 		if *m.NullValue {
@@ -2114,6 +2119,9 @@ func (m *StoredRecord) SizeVT() (n int) {
 	if m.NullValue != nil {
 		n += 2
 	}
+	if m.ProducerTimestampUnixMillis != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProducerTimestampUnixMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3346,6 +3354,26 @@ func (m *StoredRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.NullValue = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerTimestampUnixMillis", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProducerTimestampUnixMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8624,6 +8652,26 @@ func (m *StoredRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.NullValue = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProducerTimestampUnixMillis", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProducerTimestampUnixMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -208,8 +208,11 @@ func convertStoredRecord(stored *weirv1.StoredRecord) *client.StoredRecord {
 	for _, header := range stored.Headers {
 		converted.Headers = append(converted.Headers, client.Header{Key: header.Key, Value: header.Value})
 	}
-	timestamp := time.Unix(0, stored.TimestampUnixNanos)
-	return &client.StoredRecord{Record: converted, Offset: stored.Offset, Timestamp: timestamp}
+	result := &client.StoredRecord{Record: converted, Offset: stored.Offset, Timestamp: time.Unix(0, stored.TimestampUnixNanos)}
+	if stored.ProducerTimestampUnixMillis != nil {
+		result.ProducerTimestamp = time.UnixMilli(*stored.ProducerTimestampUnixMillis)
+	}
+	return result
 }
 
 func newArchiveDeleteCommand(options *globalOptions) *cobra.Command {

@@ -33,6 +33,7 @@ type logFlags struct {
 	retentionBytes    config.ByteSize
 	retentionAge      time.Duration
 	idempotencyWindow time.Duration
+	usesLogAppendTime bool
 }
 
 func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
@@ -42,6 +43,8 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 90d; 0 keeps all")
 	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0,
 		"time for which the log remembers an idempotency key; 0 selects 2m")
+	flags.BoolVar(&f.usesLogAppendTime, "kafka-log-append-time", false,
+		"discard the timestamps of Kafka producers, so that consumers see the time of the append")
 }
 
 func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
@@ -56,6 +59,7 @@ func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
 		RetentionBytes:      uint64(f.retentionBytes),
 		RetentionMs:         roundUpToMilliseconds(f.retentionAge),
 		IdempotencyWindowMs: roundUpToMilliseconds(f.idempotencyWindow),
+		KafkaLogAppendTime:  f.usesLogAppendTime,
 	}, nil
 }
 
@@ -149,7 +153,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	areConsumersStopped := command.Flags().Bool("kafka-consumers-stopped", false,
 		"after a forced recovery, serve Kafka consumers without leader epochs again; stop all of them first")
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window",
-		"kafka-consumers-stopped")
+		"kafka-log-append-time", "kafka-consumers-stopped")
 	isConfirmed := command.Flags().Bool("yes", false,
 		"confirm a change that removes records at once, or all redundancy")
 	shouldWait := addWaitFlag(command)
@@ -166,6 +170,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			RetentionMs:         getIfChanged(command, "retention-age", settings.RetentionMs),
 			IdempotencyWindowMs: getIfChanged(command, "idempotency-window", settings.IdempotencyWindowMs),
 
+			KafkaLogAppendTime:    getIfChanged(command, "kafka-log-append-time", settings.KafkaLogAppendTime),
 			KafkaConsumersStopped: *areConsumersStopped,
 		}
 		if request.ReplicaCount != nil {

@@ -217,6 +217,8 @@ type recordJSON struct {
 	Value     []byte       `json:"value"`
 	NullValue bool         `json:"null_value,omitempty"`
 	Headers   []headerJSON `json:"headers,omitempty"`
+	// ProducerTimestampMillis is a number, because RFC 3339 cannot express every value.
+	ProducerTimestampMillis *int64 `json:"producer_timestamp_unix_millis,omitempty"`
 }
 
 type headerJSON struct {
@@ -229,6 +231,9 @@ func newRecordJSON(record *client.StoredRecord) recordJSON {
 	converted := recordJSON{
 		Offset: record.Offset, Timestamp: record.Timestamp.UTC(),
 		Key: append([]byte{}, record.Key...), Value: append([]byte{}, record.Value...), NullValue: record.NullValue,
+	}
+	if !record.ProducerTimestamp.IsZero() {
+		converted.ProducerTimestampMillis = new(record.ProducerTimestamp.UnixMilli())
 	}
 	for _, header := range record.Headers {
 		converted.Headers = append(converted.Headers, headerJSON(header))

@@ -154,6 +154,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		RetentionBytes:         l.Settings.RetentionBytes,
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
+		UsesLogAppendTime:      l.Settings.UsesLogAppendTime,
 	}
 	if !slices.Equal(l.Voters, l.InitialVoters) {
 		message.Voters = appendReplicaIDs(message.Voters, l.Voters)
@@ -185,6 +186,7 @@ func parseLog(message *catalogv1.Log) Log {
 			RetentionBytes:    message.RetentionBytes,
 			RetentionAge:      time.Duration(message.RetentionAgeNanos),
 			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
+			UsesLogAppendTime: message.UsesLogAppendTime,
 		},
 	}
 	log.SettingsVersion = message.SettingsVersion

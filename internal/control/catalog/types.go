@@ -98,6 +98,8 @@ type Settings struct {
 	RetentionAge   time.Duration
 	// IdempotencyWindow is how long an idempotency key is remembered. Zero selects the default.
 	IdempotencyWindow time.Duration
+	// UsesLogAppendTime discards the timestamps of Kafka producers. It needs ids.ClusterVersion4.
+	UsesLogAppendTime bool
 }
 
 // Log describes one log.

@@ -143,5 +143,6 @@ func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
 		RetentionBytes:      settings.RetentionBytes,
 		RetentionMs:         uint64(settings.RetentionAge.Milliseconds()),
 		IdempotencyWindowMs: uint64(settings.IdempotencyWindow.Milliseconds()),
+		KafkaLogAppendTime:  settings.UsesLogAppendTime,
 	}
 }

@@ -44,6 +44,9 @@ func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 		if stored.HasNullValue {
 			message.NullValue = new(true)
 		}
+		if stored.HasProducerTime {
+			message.ProducerTimestampUnixMillis = new(stored.ProducerTime)
+		}
 		for name, value := range stored.Headers.All() {
 			message.Headers = append(message.Headers, &weirv1.Header{Key: string(name), Value: value})
 		}

@@ -192,6 +192,7 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 		RetentionBytes:    settings.GetRetentionBytes(),
 		RetentionAge:      time.Duration(settings.GetRetentionMs()) * time.Millisecond,
 		IdempotencyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
+		UsesLogAppendTime: settings.GetKafkaLogAppendTime(),
 	}, nil
 }
 
@@ -202,6 +203,7 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 		RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),
 		RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
 		IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
+		KafkaLogAppendTime:  *cmp.Or(request.KafkaLogAppendTime, &current.KafkaLogAppendTime),
 	})
 }
 
@@ -293,7 +295,8 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 		}
 		return s.checkLosslessUpdate(ctx, state, state.Log(log.ID), log)
 	})
-	if err == nil && cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil {
+	hasLimit := cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil
+	if err == nil && (hasLimit || request.KafkaLogAppendTime != nil) {
 		err = s.confirmUpdate(ctx, &former, request)
 	}
 	return &weirv1.UpdateLogResponse{}, cluster.ConvertError(err)

@@ -471,9 +471,11 @@ type Log struct {
 	PartitionCount         int64       `protobuf:"varint,14,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	SettingsVersion        uint64      `protobuf:"varint,15,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	// Set from cluster version 3 on.
-	ShrinkTerm    uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShrinkTerm uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
+	// Set from cluster version 4 on.
+	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Log) Reset() {
@@ -616,6 +618,13 @@ func (x *Log) GetShrinkTerm() uint64 {
 		return x.ShrinkTerm
 	}
 	return 0
+}
+
+func (x *Log) GetUsesLogAppendTime() bool {
+	if x != nil {
+		return x.UsesLogAppendTime
+	}
+	return false
 }
 
 type Recovery struct {
@@ -929,7 +938,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xc9\x04\n" +
+	" \x01(\tR\fkafkaAddress\"\xfa\x04\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -950,7 +959,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vshrink_term\x18\x10 \x01(\x04R\n" +
-	"shrinkTerm\"\xe7\x01\n" +
+	"shrinkTerm\x12/\n" +
+	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\"\xe7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
