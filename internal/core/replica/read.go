@@ -134,3 +134,6 @@ func (r *Replica) Cursors() map[string]uint64 { return r.state.Cursors() }
 
 // CursorRevision returns the revision of the cursor name, in the same state as Cursors.
 func (r *Replica) CursorRevision(name string) uint64 { return r.state.CursorRevision(name) }
+
+// CursorMetadata is sequencer.State.CursorMetadata.
+func (r *Replica) CursorMetadata(name string) string { return r.state.CursorMetadata(name) }

@@ -19,7 +19,7 @@ const (
 	// NoDeadline is what NextDeadline returns for an idle replica.
 	NoDeadline = time.Duration(1<<63 - 1)
 	// DefaultKeyWindow is the default of Settings.KeyWindow.
-	DefaultKeyWindow = 2 * time.Minute
+	DefaultKeyWindow = sequencer.DefaultKeyWindow
 )
 
 // Settings are the per-log settings from the catalog.

@@ -67,7 +67,8 @@ func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload
 		return refusal{code: CodeBusy, cause: CauseProducers}
 	}
 	if payload.Command == sequencer.CommandSetCursor && !r.canGrow(credit.Cursors) {
-		if _, exists := r.state.Cursor(string(payload.Body)); !exists {
+		name, metadata := payload.SplitCursor()
+		if _, exists := r.state.Cursor(string(name)); !exists || len(metadata) > len(r.state.CursorMetadata(string(name))) {
 			return refusal{code: CodeBusy, cause: CauseCursors}
 		}
 	}

@@ -18,6 +18,19 @@ type Effect struct {
 	// Key must be stored with the records if HasKey is true.
 	Key    Key
 	HasKey bool
+	// BodyHash is the xxh3 of Records if HasBodyHash is true.
+	BodyHash    uint64
+	HasBodyHash bool
+	// IsUpgraded selects frame version 2, which the remaining fields concern.
+	IsUpgraded bool
+	// BeginsSegment asks for a segment header before Records. SealsSegment asks for a seal after them, or by itself if
+	// the entry has none. The state that Encode returns next is that of the seal.
+	BeginsSegment, SealsSegment bool
+	// HistoryNonce is that of the segment that the entry writes to or seals.
+	HistoryNonce uint64
+	// LogTime and TotalBytes are those after the entry.
+	LogTime    time.Duration
+	TotalBytes uint64
 }
 
 // DecodeAppliedState is the inverse of Encode. Empty data is an empty log.
@@ -37,7 +50,7 @@ func (s *AppliedState) LogTime() time.Duration { return s.logTime }
 
 // Apply advances the state over one committed entry and the result that State.Sequence gave for it. It
 // ignores entries with OutcomeNone. It panics if result does not follow from the entries applied before.
-func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Effect {
+func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) (effect Effect) {
 	var payload Payload
 	if result.Outcome == OutcomeNone || payload.Decode(data) != nil {
 		if result.Outcome != OutcomeNone && result.Outcome != OutcomeInvalid {
@@ -47,20 +60,25 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 		return Effect{}
 	}
 	s.advanceTime(term, payload.stamp)
+	wasOpen := s.IsSegmentOpen()
+	effect.HistoryNonce = s.history.nonce
 	switch payload.Command {
 	case CommandAppend:
-		return s.applyAppend(index, &payload, result)
+		s.applyAppend(index, &payload, result, &effect)
 	case CommandSetCursor, CommandDeleteCursor:
 		s.sequenceCursorCommand(index, &payload)
 	case CommandTrim:
-		s.trim(result.Offset)
+		s.executeTrim(&payload, result.Offset)
 	default:
-		s.executeControl(&payload)
+		s.executeControl(term, &payload)
 	}
-	return Effect{}
+	effect.IsUpgraded, effect.LogTime, effect.TotalBytes = s.isUpgraded, s.logTime, s.end.bytes
+	effect.BeginsSegment = s.isUpgraded && !wasOpen && result.Outcome == OutcomeStored
+	effect.SealsSegment = (wasOpen || effect.BeginsSegment) && !s.IsSegmentOpen()
+	return effect
 }
 
-func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result) (effect Effect) {
+func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result, effect *Effect) {
 	owner, expected := s.producers.check(payload, index, s.logTime)
 	if expected.Outcome == OutcomeNone {
 		expected = result
@@ -70,6 +88,7 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 			if payload.HasKey() {
 				effect.Key = s.createKey(payload, result.Offset)
 				effect.HasKey = true
+				effect.BodyHash, effect.HasBodyHash = payload.payloadHash, true
 			}
 		}
 		s.producers.recordResult(owner, payload, result, s.stampTerm, s.logTime)
@@ -78,5 +97,4 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v",
 			index, result, expected))
 	}
-	return effect
 }

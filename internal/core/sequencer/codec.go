@@ -9,12 +9,16 @@ import (
 )
 
 // stateVersion is the highest value of an encoded state's first byte. Unsigned varints follow.
-const stateVersion = 3
+const stateVersion = 4
 
-// getVersion returns the highest payload version of the entries that have changed the state.
+// getVersion returns stateVersion from the upgrade entry on. Before it, that is the highest payload version of the
+// entries that have changed the state.
 func (s *logState) getVersion() byte {
-	if s.producers.recordProducers.isVersion3 {
+	if s.isUpgraded {
 		return stateVersion
+	}
+	if s.producers.recordProducers.isVersion3 {
+		return 3
 	}
 	if s.producers.quotaBytes == 0 && s.keyCutoff == (keyCutoff{}) && s.producers.recordProducers.isEmpty() {
 		return 1
@@ -50,16 +54,45 @@ func (s *logState) encode(data []byte) []byte {
 		if version >= 3 {
 			data = appendVarints(data, s.cursors[name].revision)
 		}
+		if metadata := s.cursors[name].metadata; version >= 4 {
+			data = append(appendVarints(data, uint64(len(metadata))), metadata...)
+		}
 	}
 	if version >= 2 {
 		data = appendVarints(data, s.producers.quotaBytes,
 			s.keyCutoff.firstOffset, s.keyCutoff.pendingOffset, uint64(s.keyCutoff.pendingSeconds))
 		data = s.producers.recordProducers.encode(data)
 	}
+	if version >= 4 {
+		return s.appendUpgradedFields(data)
+	}
 	if extension := s.keyExtension; extension != (keyExtension{}) {
 		data = appendVarints(data, uint64(extension.pauseTime), uint64(extension.delaySeconds), uint64(extension.windowSeconds))
 	}
 	return data
+}
+
+func (s *logState) appendUpgradedFields(data []byte) []byte {
+	data = appendVarints(appendSettings(data, s.settings), uint64(s.minKeySeconds),
+		s.segment.firstOffset, s.segment.sizeBytes, uint64(s.segment.timestamp),
+		uint64(s.legacyKeys.expiredSeconds), uint64(s.legacyKeys.shiftSeconds), uint64(s.legacyKeys.maxSeconds),
+		s.history.nonce, s.history.term, s.history.minOffset, uint64(len(s.history.gaps)))
+	for _, gap := range s.history.gaps {
+		data = appendVarints(data, gap.Start, gap.End)
+	}
+	return data
+}
+
+func (s *logState) readUpgradedFields(d *stateDecoder) {
+	s.isUpgraded, s.settings, s.minKeySeconds = true, d.readSettings(), int64(d.readUint())
+	s.segment = segmentState{firstOffset: d.readUint(), sizeBytes: d.readUint(), timestamp: int64(d.readUint())}
+	s.legacyKeys = legacyKeyConversion{
+		expiredSeconds: uint32(d.readUint()), shiftSeconds: int64(d.readUint()), maxSeconds: int64(d.readUint()),
+	}
+	s.history = historyState{nonce: d.readUint(), term: d.readUint(), minOffset: d.readUint()}
+	for range d.readCount(len(d.data)) {
+		s.history.gaps = append(s.history.gaps, Gap{Start: d.readUint(), End: d.readUint()})
+	}
 }
 
 func (t *producerTable) encode(data []byte, version byte) []byte {
@@ -143,6 +176,13 @@ func (d *stateDecoder) readCount(limit int) int {
 		return 0
 	}
 	return int(count)
+}
+
+func (d *stateDecoder) readString(limitBytes int) string {
+	sizeBytes := d.readCount(limitBytes)
+	text := string(d.data[:sizeBytes])
+	d.data = d.data[sizeBytes:]
+	return text
 }
 
 func (d *stateDecoder) readMark() mark {
@@ -250,11 +290,12 @@ func (s *logState) decode(data []byte) error {
 	}
 	for range d.readCount(MaxCursors) {
 		cursor := cursorState{offset: d.readUint()}
-		nameBytes := d.readCount(MaxCursorNameBytes)
-		name := string(d.data[:nameBytes])
-		d.data = d.data[nameBytes:]
+		name := d.readString(MaxCursorNameBytes)
 		if version >= 3 {
 			cursor.revision = d.readUint()
+		}
+		if version >= 4 {
+			cursor.metadata = d.readString(MaxCursorMetadataBytes)
 		}
 		s.setCursor(name, cursor)
 	}
@@ -268,7 +309,9 @@ func (s *logState) decode(data []byte) error {
 			return err
 		}
 	}
-	if version >= 3 && len(d.data) > 0 {
+	if version >= 4 {
+		s.readUpgradedFields(&d)
+	} else if version == 3 && len(d.data) > 0 {
 		s.keyExtension = keyExtension{
 			pauseTime: d.readDuration(), delaySeconds: uint32(d.readUint()), windowSeconds: uint32(d.readUint()),
 		}

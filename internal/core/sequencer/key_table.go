@@ -67,6 +67,8 @@ func (t *keyTable) getPosition(slotValue uint32) int {
 
 func (t *keyTable) getOldest() Key { return t.getByPosition(t.expiredCount).decode() }
 
+func (t *keyTable) getNewest() Key { return t.getByPosition(t.getLength() - 1).decode() }
+
 func (t *keyTable) find(hash KeyHash) (Key, bool) {
 	for _, index := range [...]keyIndex{t.index, t.oldIndex} {
 		if index == nil {
@@ -121,14 +123,14 @@ func (t *keyTable) migrateKeys() {
 	}
 }
 
-// expire forgets the keys whose expiry is not after logTime, and those with an offset below firstOffset.
-func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
+// expire forgets the keys that have expired in state.
+func (t *keyTable) expire(state *logState) {
 	if t.count == 0 {
 		return
 	}
 	isLive := func(position int) bool {
 		key := t.getByPosition(t.expiredCount + position).decode()
-		return key.isLive(logTime, firstOffset)
+		return state.isKeyUnexpired(&key)
 	}
 	if !isLive(0) {
 		newCount := sort.Search(t.count, isLive)
@@ -139,10 +141,10 @@ func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
 			return
 		}
 	}
-	for range min(t.expiredCount, minRemovalKeys+int(min((logTime-t.lastExpireTime)/removalInterval, maxRemovalKeys))) {
+	for range min(t.expiredCount, minRemovalKeys+int(min((state.logTime-t.lastExpireTime)/removalInterval, maxRemovalKeys))) {
 		t.removeOldest()
 	}
-	t.lastExpireTime = logTime
+	t.lastExpireTime = state.logTime
 	if t.oldIndex == nil && len(t.index) > minSlotCount && t.getLength()*100 < len(t.index)*minLoadPercent {
 		t.resizeIndex()
 	}
@@ -154,10 +156,10 @@ func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
 func (t *keyTable) limitExpiry(expirySeconds uint32) {
 	for position := t.getLength() - 1; position >= t.expiredCount; position-- {
 		key := t.getByPosition(position).decode()
-		if key.ExpirySeconds <= expirySeconds {
+		if key.TimeSeconds <= expirySeconds {
 			return
 		}
-		key.ExpirySeconds = expirySeconds
+		key.TimeSeconds = expirySeconds
 		AppendKey(t.getByPosition(position)[:0], &key)
 	}
 }

@@ -13,6 +13,8 @@ const (
 	KeyMemoryBytes = 48
 	// MinKeyWindow is the shortest life of a key, because windows are rounded up to seconds.
 	MinKeyWindow = time.Second
+	// creationTimeBit is Key.HasCreationTime in the encoded offset.
+	creationTimeBit = 1 << 63
 )
 
 // Key is one idempotency key and the append that it stored.
@@ -20,8 +22,10 @@ type Key struct {
 	Hash        KeyHash
 	PayloadHash uint64
 	Offset      uint64
-	// ExpirySeconds is the key time (see keyExtension) at which the key is forgotten, unless a keyCutoff applies.
-	ExpirySeconds uint32
+	// TimeSeconds is the log time of the append, rounded up, if HasCreationTime is true. A key from before the log's
+	// upgrade entry has its expiry in key time instead; see keyExtension.
+	TimeSeconds     uint32
+	HasCreationTime bool
 }
 
 // encodedKey is also the form in memory, because Key itself is padded to 40 bytes.
@@ -31,8 +35,12 @@ type encodedKey [EncodedKeyBytes]byte
 func AppendKey(destination []byte, key *Key) []byte {
 	destination = append(destination, key.Hash[:]...)
 	destination = binary.LittleEndian.AppendUint64(destination, key.PayloadHash)
-	destination = binary.LittleEndian.AppendUint64(destination, key.Offset)
-	return binary.LittleEndian.AppendUint32(destination, key.ExpirySeconds)
+	offset := key.Offset
+	if key.HasCreationTime {
+		offset |= creationTimeBit
+	}
+	destination = binary.LittleEndian.AppendUint64(destination, offset)
+	return binary.LittleEndian.AppendUint32(destination, key.TimeSeconds)
 }
 
 // DecodeKey decodes the key at the start of data.
@@ -45,53 +53,64 @@ func DecodeKey(data []byte) (Key, error) {
 
 func (k *encodedKey) decode() Key {
 	order := binary.LittleEndian
+	offset := order.Uint64(k[24:])
 	return Key{
-		Hash: KeyHash(k[:16]), PayloadHash: order.Uint64(k[16:]), Offset: order.Uint64(k[24:]),
-		ExpirySeconds: order.Uint32(k[32:]),
+		Hash: KeyHash(k[:16]), PayloadHash: order.Uint64(k[16:]), Offset: offset &^ creationTimeBit,
+		TimeSeconds: order.Uint32(k[32:]), HasCreationTime: offset&creationTimeBit != 0,
 	}
 }
 
-func (k *Key) isLive(logTime time.Duration, firstOffset uint64) bool {
-	return k.Offset >= firstOffset && !hasExpired(k.ExpirySeconds, logTime)
+// KeyFloor returns the lowest offset that a live idempotency key can have.
+func (s *logState) KeyFloor() uint64 { return s.keyCutoff.firstOffset }
+
+// IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
+func (s *logState) IsKeyLive(key *Key) bool {
+	return key.Offset < s.end.offset && s.isKeyUnexpired(key)
 }
 
-// keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened or their
-// records were removed.
-type keyCutoff struct {
-	// firstOffset is the lowest offset that a live key can have.
-	firstOffset uint64
-	// pendingOffset becomes firstOffset at the log time pendingSeconds. Both are zero if no cutoff is pending.
-	pendingOffset  uint64
-	pendingSeconds uint32
-}
-
-func (c *keyCutoff) advance(logTime time.Duration) {
-	if c.pendingSeconds != 0 && hasExpired(c.pendingSeconds, logTime) {
-		*c = keyCutoff{firstOffset: max(c.firstOffset, c.pendingOffset)}
+// isKeyUnexpired holds for all keys after one for which it holds. It never holds again once it has failed.
+func (s *logState) isKeyUnexpired(key *Key) bool {
+	switch {
+	case key.Offset < s.KeyFloor():
+		return false
+	case !s.isUpgraded:
+		return !hasExpired(key.TimeSeconds, s.getKeyTime())
+	case !key.HasCreationTime && key.TimeSeconds <= s.legacyKeys.expiredSeconds:
+		return false
+	default:
+		return s.getCreationSeconds(key) >= s.computeMinKeySeconds()
 	}
 }
 
-// hasKeyBeyond reports whether a key outlives one that is created at logTime with a window of windowSeconds.
-func (s *logState) hasKeyBeyond(logTime time.Duration, windowSeconds uint64) bool {
-	nowSeconds := roundUpToSeconds(logTime)
-	return s.lastKeyExpiry > nowSeconds && uint64(s.lastKeyExpiry-nowSeconds) > windowSeconds
+// getCreationSeconds returns the log time from which the window of key counts in an upgraded log.
+func (s *logState) getCreationSeconds(key *Key) int64 {
+	if key.HasCreationTime {
+		return int64(key.TimeSeconds)
+	}
+	return s.legacyKeys.estimateCreationSeconds(key.TimeSeconds)
 }
 
-// shortenKeys makes all present keys expire within windowSeconds. It does nothing while an earlier cutoff is
-// pending, because replacing that would take the keys out of expiry order.
-func (s *logState) shortenKeys(windowSeconds uint64) {
-	if windowSeconds == 0 || !s.hasKeyBeyond(s.logTime, windowSeconds) {
-		return
+// computeMinKeySeconds returns the earliest creation time that a live key of an upgraded log can have.
+func (s *logState) computeMinKeySeconds() int64 {
+	return max(s.minKeySeconds, int64(s.logTime/time.Second)-int64(roundUpToSeconds(s.settings.KeyWindow))+1)
+}
+
+// computeKeyExpiry returns the log time at which the live key expires, unless the settings change.
+func (s *logState) computeKeyExpiry(key Key) time.Duration {
+	if !s.isUpgraded {
+		return time.Duration(s.computeLegacyExpirySeconds(&key)) * time.Second
 	}
-	expirySeconds := roundUpToSeconds(s.logTime) + uint32(windowSeconds)
-	if s.keyCutoff.pendingSeconds == 0 || expirySeconds <= s.keyCutoff.pendingSeconds {
-		s.keyCutoff.pendingOffset = s.end.offset
-		s.keyCutoff.pendingSeconds = expirySeconds
-		s.lastKeyExpiry = expirySeconds
-		// A pause of key time ends with the keys that it has extended.
-		s.keyExtension.delaySeconds -= subtractSaturating(s.getEarliestKeyExpiry(), expirySeconds)
-		s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, uint32(windowSeconds))
+	return time.Duration(s.getCreationSeconds(&key)+int64(roundUpToSeconds(s.settings.KeyWindow))) * time.Second
+}
+
+func (s *logState) createKey(payload *Payload, offset uint64) Key {
+	key := Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, HasCreationTime: s.isUpgraded}
+	if s.isUpgraded {
+		key.TimeSeconds = roundUpToSeconds(s.logTime)
+	} else {
+		key.TimeSeconds = s.assignLegacyExpiry(payload)
 	}
+	return key
 }
 
 func hasExpired(expirySeconds uint32, logTime time.Duration) bool {

@@ -26,21 +26,21 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 			for range max(500-10*int(max(second, 40)-40), 1) {
 				key := Key{
 					Hash: createTestHash(uint64(len(keys))), PayloadHash: 7, Offset: uint64(len(keys)),
-					ExpirySeconds: second + windowSeconds,
+					TimeSeconds: second + windowSeconds,
 				}
 				table.insert(&key)
 				keys = append(keys, key)
 			}
-			table.expire(time.Duration(second)*time.Second, 0)
+			table.expire(&logState{logTime: time.Duration(second) * time.Second})
 			for _, key := range keys {
-				if actual, found := table.find(key.Hash); found != (key.ExpirySeconds > second) || (found && actual != key) {
+				if actual, found := table.find(key.Hash); found != (key.TimeSeconds > second) || (found && actual != key) {
 					t.Fatalf("second=%d key=%+v: found=%v actual=%+v", second, key, found, actual)
 				}
 			}
 			memoryBytes := (len(table.chunks)-2)*keysPerChunk*EncodedKeyBytes + 4*len(table.index)
 			require.LessOrEqual(t, memoryBytes, table.count*KeyMemoryBytes)
 		}
-		table.expire(time.Hour, 0)
+		table.expire(&logState{logTime: time.Hour})
 		require.Equal(t, keyTable{}, table)
 	}
 }
@@ -56,14 +56,14 @@ func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 	for second := range uint32(40) {
 		for step := range []int{20_000, 20_000, 3000, 50, 50, 2000, 50}[second%7] {
 			before := table
-			table.expire(time.Duration(second)*time.Second, 0)
+			table.expire(&logState{logTime: time.Duration(second) * time.Second})
 			hash := createTestHash(random.Uint64N(distinctKeyCount))
 			actual, found := table.find(hash)
-			if key := expected[hash]; found != (key.ExpirySeconds > second) || (found && actual != key) {
+			if key := expected[hash]; found != (key.TimeSeconds > second) || (found && actual != key) {
 				t.Fatalf("second=%d step=%d key=%+v: found=%v actual=%+v", second, step, key, found, actual)
 			}
 			if !found {
-				expected[hash] = Key{Hash: hash, Offset: uint64(step), ExpirySeconds: second + windowSeconds}
+				expected[hash] = Key{Hash: hash, Offset: uint64(step), TimeSeconds: second + windowSeconds}
 				table.insert(new(expected[hash]))
 			}
 			removedCount := int(table.firstSerial - before.firstSerial)
@@ -86,8 +86,8 @@ func BenchmarkKeyTable(b *testing.B) {
 		var table keyTable
 		for number := range uint64(keyRate * (windowSeconds + 30)) {
 			startTime := time.Now()
-			key := Key{Hash: createTestHash(number), ExpirySeconds: uint32(number/keyRate) + windowSeconds}
-			table.expire(time.Duration(number)*time.Second/keyRate, 0)
+			key := Key{Hash: createTestHash(number), TimeSeconds: uint32(number/keyRate) + windowSeconds}
+			table.expire(&logState{logTime: time.Duration(number) * time.Second / keyRate})
 			if _, found := table.find(key.Hash); !found {
 				table.insert(&key)
 			}

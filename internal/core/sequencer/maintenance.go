@@ -139,9 +139,7 @@ func (p *maintenancePlanner) planOldestKeyExpiry() {
 	if p.keys.count == 0 {
 		return
 	}
-	expirySeconds := p.convertToLogSeconds(p.keys.getOldest().ExpirySeconds)
-	expirySeconds = min(expirySeconds, cmp.Or(p.keyCutoff.pendingSeconds, expirySeconds))
-	p.scheduleEntry(time.Duration(expirySeconds) * time.Second)
+	p.scheduleEntry(p.computeKeyExpiry(p.keys.getOldest()))
 }
 
 func (p *maintenancePlanner) planKeys(window time.Duration) {
@@ -149,7 +147,7 @@ func (p *maintenancePlanner) planKeys(window time.Duration) {
 		return
 	}
 	// Appends expire keys as they arrive. An idle log needs one entry, when its newest key expires.
-	p.scheduleEntry(time.Duration(p.lastKeyExpiry) * time.Second)
+	p.scheduleEntry(p.computeKeyExpiry(p.keys.getNewest()))
 	windowSeconds := uint64(roundUpToSeconds(window))
 	if windowSeconds == 0 || !p.hasKeyBeyond(p.currentTime, windowSeconds) {
 		return

@@ -189,7 +189,7 @@ func TestChosenKeysDoNotCollide(t *testing.T) {
 	var table keyTable
 	for number := 0; table.count < keyCount; number++ {
 		if hash := HashKey(fmt.Sprint(number)); hash[3] == 0 {
-			table.insert(&Key{Hash: hash, ExpirySeconds: 1})
+			table.insert(&Key{Hash: hash, TimeSeconds: 1})
 		}
 	}
 	probeCount := 0

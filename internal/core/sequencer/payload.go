@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/record"
 )
 
 // ErrMalformed means that a payload, key or state does not follow its format.
@@ -37,6 +39,12 @@ const (
 	// CommandExtendKeys raises the window of the live idempotency keys from the seconds in the operand's high 32 bits
 	// to those in its low 32 bits.
 	CommandExtendKeys
+	// CommandBeginHistory upgrades a log, or begins its history after a forced recovery.
+	CommandBeginHistory
+	// CommandSetSettings changes the settings of an upgraded log.
+	CommandSetSettings
+	// CommandSeal seals the open segment.
+	CommandSeal
 	commandLimit
 )
 
@@ -44,9 +52,11 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
+	case c >= CommandBeginHistory, flags&flagExtendedBody != 0:
+		return payloadVersion
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagRecordsKeyWindow) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
-		return payloadVersion
+		return 3
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1
 	default:
@@ -63,7 +73,7 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 //	identity  minTimestamp u64, maxTimestamp u64, lastRecordHash u32
 //	batchHash u64: the hash of the body
 const (
-	payloadVersion = 3
+	payloadVersion = 4
 
 	baseBytes      = 24
 	keyBytes       = 28
@@ -84,8 +94,11 @@ const (
 	flagSetsRevision = 1 << 6
 	// flagRecordsKeyWindow is set by RecordKeyWindow. It has no section.
 	flagRecordsKeyWindow = 1 << 7
-	knownFlags           = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagRecordsKeyWindow
+	// flagExtendedBody marks a CommandTrim whose body is the total bytes below its offset, as a u64, and a
+	// CommandSetCursor whose body is nameBytes u8, the name and the metadata.
+	flagExtendedBody = 1 << 8
+	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -144,7 +157,7 @@ type Payload struct {
 	Command Command
 	// Timestamp is the leader's wall clock in Unix nanoseconds. Records get Result.Timestamp instead.
 	Timestamp int64
-	// Body holds the encoded records of an append, the name of a cursor, or the boundaries of new marks.
+	// Body holds the encoded records of an append, or the further operands of another command.
 	Body []byte
 
 	stamp            time.Duration
@@ -152,6 +165,7 @@ type Payload struct {
 	batchHash        uint64
 	keyWindowSeconds uint32
 	recordsKeyWindow bool
+	hasExtendedBody  bool
 }
 
 // AppendHeader appends the header of an append to destination. The caller adds the encoded records.
@@ -178,8 +192,47 @@ func EncodeCursorUpdate(name string, offset *uint64, header Header) []byte {
 	return append(appendHeader(nil, CommandSetCursor, &header), name...)
 }
 
-// EncodeTrim returns the payload that removes the records below offset.
+// EncodeSetCursorWithMetadata is EncodeCursorUpdate for a cursor that also gets metadata, of at most
+// MaxCursorMetadataBytes. Metadata that is not empty needs ids.ClusterVersion4.
+func EncodeSetCursorWithMetadata(name string, offset uint64, metadata string, header Header) []byte {
+	if metadata == "" || len(name) > MaxCursorNameBytes {
+		return EncodeCursorUpdate(name, &offset, header)
+	}
+	data := append(setFlag(EncodeCursorUpdate("", &offset, header), flagExtendedBody), byte(len(name)))
+	return append(append(data, name...), metadata...)
+}
+
+// SplitCursor returns the name and the metadata of a cursor command. The name of a malformed one is empty.
+func (p *Payload) SplitCursor() (name, metadata []byte) {
+	if !p.hasExtendedBody {
+		return p.Body, nil
+	}
+	if len(p.Body) == 0 || int(p.Body[0]) >= len(p.Body) {
+		return nil, nil
+	}
+	nameEnd := 1 + int(p.Body[0])
+	return p.Body[1:nameEnd], p.Body[nameEnd:]
+}
+
+// EncodeTrim returns the payload that removes the records below offset, which must be the first of an append or the
+// log's next. Before the upgrade entry it may keep some of them.
 func EncodeTrim(offset uint64) []byte { return EncodeControl(CommandTrim, offset) }
+
+// EncodeMeasuredTrim is EncodeTrim for an upgraded log whose records below offset have totalBytes.
+func EncodeMeasuredTrim(offset, totalBytes uint64) []byte {
+	return binary.LittleEndian.AppendUint64(setFlag(EncodeTrim(offset), flagExtendedBody), totalBytes)
+}
+
+// setFlag adds a flag without a section to the payload in data, and returns data.
+func setFlag(data []byte, flag uint16) []byte {
+	flags := binary.LittleEndian.Uint16(data[2:]) | flag
+	data[0] = Command(data[1]).getPayloadVersion(flags)
+	binary.LittleEndian.PutUint16(data[2:], flags)
+	return data
+}
+
+// NeedsUpgrade reports whether p has a format of ids.ClusterVersion4.
+func (p *Payload) NeedsUpgrade() bool { return p.hasExtendedBody || p.Command >= CommandBeginHistory }
 
 // EncodeControl returns the payload of a command that State.PlanMaintenance has planned.
 func EncodeControl(command Command, operand uint64) []byte {
@@ -261,6 +314,7 @@ func (p *Payload) Decode(data []byte) error {
 	p.Command, p.RecordCount = command, order.Uint32(data[4:])
 	p.Timestamp, p.stamp = int64(order.Uint64(data[8:])), time.Duration(order.Uint64(data[16:]))
 	p.SetsRevision = flags&flagSetsRevision != 0
+	p.hasExtendedBody = flags&flagExtendedBody != 0
 	rest := data[baseBytes:]
 	if flags&flagKey != 0 {
 		p.Key, p.payloadHash, p.keyWindowSeconds = KeyHash(rest), order.Uint64(rest[16:]), order.Uint32(rest[24:])
@@ -314,14 +368,10 @@ func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Durati
 
 // RecordKeyWindow makes the keyed append in data state that every live key has at least its window. It needs
 // ids.ClusterVersion3.
-func RecordKeyWindow(data []byte) {
-	flags := binary.LittleEndian.Uint16(data[2:]) | flagRecordsKeyWindow
-	data[0] = CommandAppend.getPayloadVersion(flags)
-	binary.LittleEndian.PutUint16(data[2:], flags)
-}
+func RecordKeyWindow(data []byte) { setFlag(data, flagRecordsKeyWindow) }
 
 // hashBatch returns a hash of encoded records that is not zero.
-func hashBatch(body []byte) uint64 { return max(xxh3.Hash(body), 1) }
+func hashBatch(body []byte) uint64 { return max(record.HashContents(body), 1) }
 
 func roundUpToSeconds(duration time.Duration) uint32 {
 	return uint32((duration + time.Second - 1) / time.Second)

@@ -42,7 +42,7 @@ func (s *State) Restore(data []byte, suffix KeySuffix) error {
 	}
 	s.logState = restored
 	s.windows = observedWindows{}
-	s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
+	s.keys.expire(&s.logState)
 	s.pendingKeys.push(selectKeys(suffix.Keys, knownOffset, s.NextOffset()))
 	s.RestoreKeys()
 	return nil
@@ -54,8 +54,10 @@ func (s *State) RestoreKeys() (isComplete bool) {
 	for range min(s.pendingKeys.count, restoreStepKeys) {
 		if key := s.pendingKeys.pop(); s.IsKeyLive(key) {
 			// This frees expired keys as fast as new ones arrive.
-			s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
-			s.keys.limitExpiry(key.ExpirySeconds)
+			s.keys.expire(&s.logState)
+			if !key.HasCreationTime {
+				s.keys.limitExpiry(key.TimeSeconds)
+			}
 			s.keys.insert(key)
 		}
 	}

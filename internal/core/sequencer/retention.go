@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 )
@@ -56,6 +57,11 @@ func (s *logState) maybeAddMark() {
 			return
 		}
 	}
+	s.addMark()
+}
+
+// addMark adds a mark at the log's end.
+func (s *logState) addMark() {
 	s.marks = append(s.marks, s.end)
 	if len(s.marks) > maxMarks {
 		s.removeDensestMark()
@@ -80,6 +86,17 @@ func (s *logState) removeDensestMark() {
 		}
 	}
 	s.marks = slices.Delete(s.marks, densest, densest+1)
+}
+
+// executeTrim executes the CommandTrim in payload, which the live keys may have limited to offset.
+func (s *logState) executeTrim(payload *Payload, offset uint64) {
+	s.trim(offset)
+	isMeasured := payload.hasExtendedBody && len(payload.Body) == 8 && offset == payload.ExpectedOffset
+	if s.isUpgraded && isMeasured && offset > s.firstOffset && offset < s.end.offset {
+		s.firstOffset, s.firstBytes = offset, min(binary.LittleEndian.Uint64(payload.Body), s.end.bytes)
+	}
+	s.history.dropGapsBefore(s.firstOffset)
+	s.sealTrimmedSegment()
 }
 
 // trim advances the first offset to the highest mark that is not above offset.

@@ -1,59 +1,123 @@
 package sequencer
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // StoredRecords describes the records of a log whose checkpoints are lost.
 type StoredRecords struct {
 	FirstOffset, NextOffset uint64
-	// FirstBytes and TotalBytes estimate the size of the records before FirstOffset and NextOffset.
+	// FirstBytes and TotalBytes are, or estimate, the size of the records before FirstOffset and NextOffset.
 	FirstBytes, TotalBytes uint64
-	// Timestamp is that of the last record, and LastKey the newest idempotency key, if any.
+	// Timestamp is that of the last record, and LastKey the newest idempotency key, if any; see AddKey.
 	Timestamp int64
 	LastKey   Key
+	// IsUpgraded means that the last frame has version 2. It then supplies LogTime, HistoryNonce and IsSegmentOpen.
+	IsUpgraded, IsSegmentOpen bool
+	LogTime                   time.Duration
+	HistoryNonce              uint64
 	// MayHaveRecordProducers means that producers with CountsRecords may have appended. It needs state version 2.
 	MayHaveRecordProducers bool
 	// MayHaveKeyExtension means that a CommandExtendKeys may have been executed. It needs state version 3.
 	MayHaveKeyExtension bool
-	// Earlier is nil, or the state after some of the records. The result takes over its cursors and its key extension.
+	// Earlier is nil, or the state after some of the records. The result takes over its cursors and what it knows of keys.
 	Earlier *AppliedState
+
+	// lastLegacyKey is the newest key from before the upgrade entry, and followingKey the one after it.
+	lastLegacyKey, followingKey Key
 }
 
-// NewSalvagedState returns a state at index that continues after records. index must exceed
-// every former index of the log: all producers that began earlier count as evicted, so that no retry is stored twice.
-// Key time resumes no later than the creation of the newest key, provided that its window was at most keyWindow.
+// AddKey takes the stored keys, newest first, for as long as it returns true. keyWindow is that of NewSalvagedState.
+func (r *StoredRecords) AddKey(key Key, keyWindow time.Duration) (needsEarlierKey bool) {
+	if r.LastKey == (Key{}) {
+		r.LastKey = key
+	}
+	if !key.HasCreationTime {
+		r.lastLegacyKey = key
+		return false
+	}
+	r.followingKey = key
+	return time.Duration(key.TimeSeconds)*time.Second > r.LogTime-keyWindow
+}
+
+// NewSalvagedState returns a state at index that continues after records, with keys that live for keyWindow. index must
+// exceed every former index of the log: all producers that began earlier count as evicted, so that no retry is stored twice.
 func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
-	expiry := records.LastKey.ExpirySeconds
+	state := &AppliedState{logState{
+		timestamp: records.Timestamp, firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
+		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes},
+		producers: producerTable{evictedIndex: index},
+	}}
+	producers := &state.producers.recordProducers
+	if records.MayHaveRecordProducers {
+		// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
+		lastTime := time.Duration(records.Timestamp)
+		producers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
+		producers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
+	}
+	earlier := &logState{}
+	if records.Earlier != nil {
+		earlier = &records.Earlier.logState
+	}
+	state.cursors, state.cursorTextBytes = earlier.cursors, earlier.cursorTextBytes
+	// The cursors' revisions need state version 3.
+	producers.isVersion3 = earlier.producers.recordProducers.isVersion3
+	if records.IsUpgraded || earlier.isUpgraded {
+		state.salvageUpgradedFields(&records, earlier, keyWindow)
+	} else {
+		state.salvageLegacyKeyTime(&records, earlier, keyWindow)
+	}
+	state.end.logTime = state.logTime
+	return state
+}
+
+// salvageUpgradedFields resumes log time at the last frame. The next CommandBeginHistory replaces the settings, and seals
+// the open segment.
+func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logState, keyWindow time.Duration) {
+	s.isUpgraded, s.producers.recordProducers.isVersion3 = true, true
+	s.logTime = max(records.LogTime, earlier.logTime)
+	s.settings = Settings{KeyWindow: keyWindow}.ApplyDefaults()
+	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: earlier.history.gaps}
+	s.history.dropGapsBefore(s.firstOffset)
+	if records.IsSegmentOpen {
+		s.segment = segmentState{firstOffset: records.NextOffset, sizeBytes: frameHeaderBytes, timestamp: records.Timestamp}
+	}
+	s.marks = slices.DeleteFunc(slices.Clone(earlier.marks), func(m mark) bool { return m.offset <= s.firstOffset })
+	s.keyCutoff.firstOffset = earlier.KeyFloor()
+	if earlier.isUpgraded {
+		s.minKeySeconds, s.legacyKeys = earlier.computeMinKeySeconds(), earlier.legacyKeys
+		return
+	}
+	// The upgrade entry is lost. The last key before it is no newer than the next, and the others keep their distance.
+	creationSeconds := int64(roundUpToSeconds(s.logTime))
+	if records.followingKey.HasCreationTime {
+		creationSeconds = int64(records.followingKey.TimeSeconds)
+	}
+	s.minKeySeconds = math.MinInt64
+	s.legacyKeys = legacyKeyConversion{
+		expiredSeconds: uint32(earlier.getKeyTime() / time.Second),
+		shiftSeconds:   creationSeconds - int64(records.lastLegacyKey.TimeSeconds), maxSeconds: creationSeconds,
+	}
+}
+
+// salvageLegacyKeyTime resumes key time no later than the creation of the newest key, provided that its window was at
+// most keyWindow.
+func (s *logState) salvageLegacyKeyTime(records *StoredRecords, earlier *logState, keyWindow time.Duration) {
+	expiry := records.LastKey.TimeSeconds
 	keyTime := (time.Duration(expiry) - time.Duration(roundUpToSeconds(min(keyWindow, MaxDuration))+1)) * time.Second
 	var pauseTime time.Duration
-	if earlier := records.Earlier; earlier != nil && earlier.keyExtension.delaySeconds > 0 {
+	if earlier.keyExtension.delaySeconds > 0 {
 		// The extension may have given the newest key more than keyWindow.
 		keyTime = min(keyTime, earlier.getDelayedTime())
 		pauseTime = min(earlier.getKeyTime(), time.Duration(expiry)*time.Second)
 	}
-	logTime := max(keyTime, pauseTime)
-	producers := producerTable{evictedIndex: index}
-	if records.MayHaveRecordProducers {
-		// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
-		lastTime := time.Duration(records.Timestamp)
-		producers.recordProducers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
-		producers.recordProducers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
-	}
-	state := &AppliedState{logState{
-		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,
-		firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
-		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes, logTime: logTime},
-		producers: producers,
-	}}
-	if earlier := records.Earlier; earlier != nil {
-		state.cursors, state.cursorNameBytes = earlier.cursors, earlier.cursorNameBytes
-		// Only state version 3 encodes the cursors' revisions.
-		state.producers.recordProducers.isVersion3 = earlier.producers.recordProducers.isVersion3
-	}
-	if records.MayHaveKeyExtension && expiry > 0 && keyTime < logTime {
+	s.logTime, s.lastKeyExpiry = max(keyTime, pauseTime), expiry
+	if records.MayHaveKeyExtension && expiry > 0 && keyTime < s.logTime {
 		// An earlier key time would be negative or revive expired keys, so it pauses instead.
-		state.keyExtension = keyExtension{pauseTime: pauseTime, delaySeconds: roundUpToSeconds(logTime - keyTime)}
-		state.lastKeyExpiry = state.convertToLogSeconds(expiry)
-		state.producers.recordProducers.isVersion3 = true
+		s.keyExtension = keyExtension{pauseTime: pauseTime, delaySeconds: roundUpToSeconds(s.logTime - keyTime)}
+		s.lastKeyExpiry = s.convertToLogSeconds(expiry)
+		s.producers.recordProducers.isVersion3 = true
 	}
-	return state
 }

@@ -12,8 +12,10 @@ const (
 	MaxCursors = 256
 	// MaxCursorNameBytes is the longest cursor name.
 	MaxCursorNameBytes = 255
-	// cursorOverheadBytes is the memory of an element of logState.cursors without its name.
-	cursorOverheadBytes = 72
+	// MaxCursorMetadataBytes is the longest metadata of a cursor. It is the default of Kafka's offset.metadata.max.bytes.
+	MaxCursorMetadataBytes = 4096
+	// cursorOverheadBytes is the memory of an element of logState.cursors without its name and its metadata.
+	cursorOverheadBytes = 104
 )
 
 // logState is what State and AppliedState have in common: everything except the idempotency keys.
@@ -36,8 +38,17 @@ type logState struct {
 	keyExtension  keyExtension
 	producers     producerTable
 	cursors       map[string]cursorState
-	// cursorNameBytes is the total length of the keys of cursors.
-	cursorNameBytes int
+	// cursorTextBytes is the total length of the names and the metadata of cursors.
+	cursorTextBytes int
+
+	// The remaining fields are zero until isUpgraded.
+	isUpgraded bool
+	segment    segmentState
+	settings   Settings
+	// minKeySeconds is the earliest creation time of a key that was live at the last change of settings.
+	minKeySeconds int64
+	history       historyState
+	legacyKeys    legacyKeyConversion
 }
 
 // NextOffset returns the offset that the next stored record gets.
@@ -70,11 +81,6 @@ func (s *logState) Cursors() map[string]uint64 {
 	return offsets
 }
 
-// IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
-func (s *logState) IsKeyLive(key *Key) bool {
-	return key.Offset < s.end.offset && key.isLive(s.getKeyTime(), s.keyCutoff.firstOffset)
-}
-
 func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 	if term == s.stampTerm && stamp <= s.stamp {
 		return
@@ -91,6 +97,7 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 // storeRecords accounts for the records of an accepted append.
 func (s *logState) storeRecords(payload *Payload) Result {
 	s.maybeAddMark()
+	s.skipToMinOffset()
 	s.timestamp = max(s.timestamp, payload.Timestamp)
 	result := Result{
 		Outcome: OutcomeStored, Offset: s.end.offset, Timestamp: s.timestamp, RecordCount: payload.RecordCount,
@@ -100,35 +107,32 @@ func (s *logState) storeRecords(payload *Payload) Result {
 		bytes:   s.end.bytes + uint64(len(payload.Body)),
 		logTime: s.logTime,
 	}
+	if s.isUpgraded {
+		s.addToSegment(payload, result.Offset)
+	}
 	return result
 }
 
-func (s *logState) createKey(payload *Payload, offset uint64) Key {
-	s.raiseRecordedKeyWindow(payload)
-	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1), s.getEarliestKeyExpiry())
-	s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, payload.keyWindowSeconds)
-	expirySeconds := s.lastKeyExpiry - s.keyExtension.delaySeconds
-	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: expirySeconds}
-}
-
 func (s *logState) executeCursorCommand(index uint64, payload *Payload) Result {
-	if len(payload.Body) == 0 || len(payload.Body) > MaxCursorNameBytes || payload.ExpectedOffset > s.end.offset {
+	encodedName, metadata := payload.SplitCursor()
+	if len(encodedName) == 0 || len(encodedName) > MaxCursorNameBytes || len(metadata) > MaxCursorMetadataBytes ||
+		payload.ExpectedOffset > s.end.offset || s.history.isInsideGap(payload.ExpectedOffset) || (len(metadata) > 0 && !s.isUpgraded) {
 		return Result{Outcome: OutcomeInvalid, Offset: s.end.offset}
 	}
-	name := string(payload.Body)
-	_, exists := s.cursors[name]
+	name := string(encodedName)
+	former, exists := s.cursors[name]
 	if payload.Command == CommandDeleteCursor {
 		if exists {
 			delete(s.cursors, name)
 			s.cursors = maps.Collect(maps.All(s.cursors)) // A map never shrinks.
-			s.cursorNameBytes -= len(name)
+			s.cursorTextBytes -= len(name) + len(former.metadata)
 		}
 		return Result{Outcome: OutcomeExecuted}
 	}
 	if !exists && len(s.cursors) >= MaxCursors {
 		return Result{Outcome: OutcomeCursorLimit}
 	}
-	cursor := cursorState{offset: payload.ExpectedOffset}
+	cursor := cursorState{offset: payload.ExpectedOffset, metadata: string(metadata)}
 	if payload.SetsRevision {
 		cursor.revision = index
 		s.producers.recordProducers.isVersion3 = true
@@ -141,25 +145,41 @@ func (s *logState) setCursor(name string, cursor cursorState) {
 	if s.cursors == nil {
 		s.cursors = make(map[string]cursorState)
 	}
-	if _, exists := s.cursors[name]; !exists {
-		s.cursorNameBytes += len(name)
+	former, exists := s.cursors[name]
+	if !exists {
+		s.cursorTextBytes += len(name)
 	}
+	s.cursorTextBytes += len(cursor.metadata) - len(former.metadata)
 	s.cursors[name] = cursor
 }
 
 // executeControl executes the commands that have no result.
-func (s *logState) executeControl(payload *Payload) {
-	switch payload.Command {
-	case CommandSetProducerQuota:
+func (s *logState) executeControl(term uint64, payload *Payload) {
+	switch command := payload.Command; {
+	case command == CommandSetProducerQuota:
 		s.producers.setQuota(payload.ExpectedOffset, s.logTime)
+	case command == CommandExpireKeys:
+		s.keyCutoff.firstOffset = max(s.KeyFloor(), min(payload.ExpectedOffset, s.end.offset))
+	case command == CommandBeginHistory:
+		s.beginHistory(term, payload.Body)
+	case command == CommandInsertMarks:
+		s.insertMarks(payload.Body)
+	case !s.isUpgraded:
+		s.executeLegacyControl(payload)
+	case command == CommandSetSettings:
+		s.executeSetSettings(payload.Body)
+	case command == CommandSeal:
+		s.sealSegment()
+	}
+}
+
+// executeLegacyControl executes the commands that exist only before the upgrade entry.
+func (s *logState) executeLegacyControl(payload *Payload) {
+	switch payload.Command {
 	case CommandShortenKeys:
 		s.shortenKeys(payload.ExpectedOffset)
 	case CommandExtendKeys:
 		s.extendKeys(payload.ExpectedOffset)
-	case CommandExpireKeys:
-		s.keyCutoff.firstOffset = max(s.keyCutoff.firstOffset, min(payload.ExpectedOffset, s.end.offset))
-	case CommandInsertMarks:
-		s.insertMarks(payload.Body)
 	default:
 	}
 }
@@ -184,7 +204,7 @@ func (s *State) HasRecordProducers() bool { return s.producers.recordProducers.c
 
 // CursorBytes returns the memory of the cursors in this state and in the AppliedState that follows it.
 func (s *State) CursorBytes() int64 {
-	return 2 * int64(len(s.cursors)*cursorOverheadBytes+s.cursorNameBytes)
+	return 2 * int64(len(s.cursors)*cursorOverheadBytes+s.cursorTextBytes)
 }
 
 // MayAddProducerState reports whether an append of producer may increase ProducerBytes: the producer is unknown,
@@ -224,7 +244,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	}
 	s.restoreAllKeys()
 	s.advanceTime(term, payload.stamp)
-	s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
+	s.keys.expire(&s.logState)
 	switch payload.Command {
 	case CommandAppend:
 		owner, result := s.producers.check(&payload, index, s.logTime)
@@ -236,14 +256,14 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	case CommandSetCursor, CommandDeleteCursor:
 		return s.sequenceCursorCommand(index, &payload)
 	case CommandTrim:
-		s.trim(min(payload.ExpectedOffset, s.getTrimLimit()))
+		s.executeTrim(&payload, min(payload.ExpectedOffset, s.getTrimLimit()))
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
-		s.executeControl(&payload)
+		s.executeControl(term, &payload)
 		if payload.Command == CommandShortenKeys {
 			s.windows.limitSeconds(uint32(payload.ExpectedOffset))
 		}
-		s.keys.expire(s.getKeyTime(), s.keyCutoff.firstOffset)
+		s.keys.expire(&s.logState)
 		return Result{Outcome: OutcomeExecuted}
 	}
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -72,6 +73,92 @@ func (s *logState) raiseRecordedKeyWindow(payload *Payload) {
 
 // IsKeyWindowRecorded reports whether the replicated state has a lower bound of the live keys' windows.
 func (s *logState) IsKeyWindowRecorded() bool { return s.keyExtension.windowSeconds != 0 }
+
+// keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened or their
+// records were removed.
+type keyCutoff struct {
+	// firstOffset is the lowest offset that a live key can have.
+	firstOffset uint64
+	// pendingOffset becomes firstOffset at the log time pendingSeconds. Both are zero if no cutoff is pending.
+	pendingOffset  uint64
+	pendingSeconds uint32
+}
+
+func (c *keyCutoff) advance(logTime time.Duration) {
+	if c.pendingSeconds != 0 && hasExpired(c.pendingSeconds, logTime) {
+		*c = keyCutoff{firstOffset: max(c.firstOffset, c.pendingOffset)}
+	}
+}
+
+// hasKeyBeyond reports whether a key outlives one that is created at logTime with a window of windowSeconds.
+func (s *logState) hasKeyBeyond(logTime time.Duration, windowSeconds uint64) bool {
+	nowSeconds := roundUpToSeconds(logTime)
+	return s.lastKeyExpiry > nowSeconds && uint64(s.lastKeyExpiry-nowSeconds) > windowSeconds
+}
+
+// shortenKeys makes all present keys expire within windowSeconds. It does nothing while an earlier cutoff is
+// pending, because replacing that would take the keys out of expiry order.
+func (s *logState) shortenKeys(windowSeconds uint64) {
+	if windowSeconds == 0 || !s.hasKeyBeyond(s.logTime, windowSeconds) {
+		return
+	}
+	expirySeconds := roundUpToSeconds(s.logTime) + uint32(windowSeconds)
+	if s.keyCutoff.pendingSeconds == 0 || expirySeconds <= s.keyCutoff.pendingSeconds {
+		s.keyCutoff.pendingOffset = s.end.offset
+		s.keyCutoff.pendingSeconds = expirySeconds
+		s.lastKeyExpiry = expirySeconds
+		// A pause of key time ends with the keys that it has extended.
+		s.keyExtension.delaySeconds -= subtractSaturating(s.getEarliestKeyExpiry(), expirySeconds)
+		s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, uint32(windowSeconds))
+	}
+}
+
+// assignLegacyExpiry returns the stored expiry of the key of payload.
+func (s *logState) assignLegacyExpiry(payload *Payload) uint32 {
+	s.raiseRecordedKeyWindow(payload)
+	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1), s.getEarliestKeyExpiry())
+	s.keyExtension.windowSeconds = min(s.keyExtension.windowSeconds, payload.keyWindowSeconds)
+	return s.lastKeyExpiry - s.keyExtension.delaySeconds
+}
+
+// computeLegacyExpirySeconds returns the log time at which the live key expires.
+func (s *logState) computeLegacyExpirySeconds(key *Key) uint32 {
+	expirySeconds := s.convertToLogSeconds(key.TimeSeconds)
+	if key.Offset < s.keyCutoff.pendingOffset {
+		return min(expirySeconds, s.keyCutoff.pendingSeconds)
+	}
+	return expirySeconds
+}
+
+// legacyKeyConversion gives creation times to the keys from before a log's upgrade entry, which store their expiry.
+type legacyKeyConversion struct {
+	// expiredSeconds is the highest stored expiry that had passed at the upgrade entry.
+	expiredSeconds uint32
+	// A creation time is the stored expiry plus shiftSeconds, but at most maxSeconds.
+	shiftSeconds, maxSeconds int64
+}
+
+func (c *legacyKeyConversion) estimateCreationSeconds(expirySeconds uint32) int64 {
+	return min(int64(expirySeconds)+c.shiftSeconds, c.maxSeconds)
+}
+
+// convertLegacyKeys is the part of the upgrade entry that concerns keys. With an unchanged window, each live key keeps its
+// expiry. If the state records a shorter window than that, the keys gain the difference.
+func (s *logState) convertLegacyKeys(window time.Duration) {
+	windowSeconds := roundUpToSeconds(window)
+	formerSeconds := min(cmp.Or(s.keyExtension.windowSeconds, windowSeconds), windowSeconds)
+	s.legacyKeys = legacyKeyConversion{
+		expiredSeconds: uint32(s.getKeyTime() / time.Second),
+		shiftSeconds:   int64(s.keyExtension.delaySeconds) - int64(formerSeconds),
+		maxSeconds:     int64(roundUpToSeconds(s.logTime)),
+	}
+	if s.keyCutoff.pendingSeconds != 0 {
+		// The stored expiries are out of order at the cutoff, so all keys count as new.
+		s.legacyKeys.shiftSeconds = s.legacyKeys.maxSeconds
+	}
+	s.minKeySeconds = int64(s.logTime/time.Second) - int64(windowSeconds) + 1
+	s.lastKeyExpiry, s.keyExtension, s.keyCutoff = 0, keyExtension{}, keyCutoff{firstOffset: s.KeyFloor()}
+}
 
 // observedWindows holds lower bounds of the windows of a State's keys, which a Key does not record. It is not
 // replicated, so only plans may depend on it. The zero value knows nothing, which suits restored keys.

@@ -1,0 +1,118 @@
+package sequencer
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// DefaultKeyWindow is the default of Settings.KeyWindow.
+	DefaultKeyWindow = 2 * time.Minute
+	// DefaultSegmentBytes is the default of Settings.SegmentBytes.
+	DefaultSegmentBytes = 64 << 20
+	// MinSegmentBytes is the lowest Settings.SegmentBytes that takes effect.
+	MinSegmentBytes = 64 << 10
+	// DefaultSegmentAge is the default of Settings.SegmentAge.
+	DefaultSegmentAge = 24 * time.Hour
+)
+
+// Settings are the replicated settings of an upgraded log. Entries carry them with the defaults filled in.
+type Settings struct {
+	// Retention and KeyWindow come from the catalog, and Revision orders their changes.
+	Retention Retention
+	// KeyWindow is how long an idempotency key is remembered.
+	KeyWindow time.Duration
+	Revision  Revision
+	// SegmentBytes and SegmentAge are the size and age at which a segment is sealed. They come from the leader's node.
+	SegmentBytes uint64
+	SegmentAge   time.Duration
+}
+
+// Revision identifies the change of the catalog that made a log's settings.
+type Revision struct {
+	// HistoryID is that of the catalog. It rises with each forced recovery of the catalog.
+	HistoryID uint64
+	// Version is the catalog's version with the change, or 0 if that history has not changed the settings.
+	Version uint64
+}
+
+// IsAfter reports whether r is a later change than other.
+func (r Revision) IsAfter(other Revision) bool {
+	return cmp.Or(cmp.Compare(r.HistoryID, other.HistoryID), cmp.Compare(r.Version, other.Version)) > 0
+}
+
+// ApplyDefaults returns s with the defaults for its zero fields, and within the limits of each.
+func (s Settings) ApplyDefaults() Settings {
+	s.Retention.MaxAge = min(s.Retention.MaxAge, MaxDuration)
+	s.KeyWindow = min(cmp.Or(s.KeyWindow, DefaultKeyWindow), MaxDuration)
+	s.SegmentBytes = max(cmp.Or(s.SegmentBytes, DefaultSegmentBytes), MinSegmentBytes)
+	s.SegmentAge = min(cmp.Or(s.SegmentAge, DefaultSegmentAge), MaxDuration)
+	return s
+}
+
+// Merge returns the settings that a log with s has after an entry with proposed. A leader may have an outdated catalog,
+// so only a later revision changes the retention and the window. A recovered catalog may have lost changes, so the
+// settings that it has merely inherited lower no limit.
+func (s Settings) Merge(proposed Settings) Settings {
+	s.SegmentBytes, s.SegmentAge = proposed.SegmentBytes, proposed.SegmentAge
+	if !proposed.Revision.IsAfter(s.Revision) {
+		return s
+	}
+	if proposed.Revision.Version != 0 {
+		return proposed
+	}
+	raised := s
+	raised.Retention.MaxBytes = chooseHigherLimit(s.Retention.MaxBytes, proposed.Retention.MaxBytes)
+	raised.Retention.MaxAge = chooseHigherLimit(s.Retention.MaxAge, proposed.Retention.MaxAge)
+	raised.KeyWindow = max(s.KeyWindow, proposed.KeyWindow)
+	// A recovery of the catalog thereby costs no entry in the logs that it does not concern.
+	if raised != s {
+		raised.Revision = proposed.Revision
+	}
+	return raised
+}
+
+// chooseHigherLimit treats 0 as no limit.
+func chooseHigherLimit[T uint64 | time.Duration](a, b T) T {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
+}
+
+// EncodeSettings returns the payload that merges settings into those of an upgraded log.
+func EncodeSettings(settings Settings) []byte {
+	return appendSettings(appendHeader(nil, CommandSetSettings, &Header{}), settings.ApplyDefaults())
+}
+
+func appendSettings(data []byte, s Settings) []byte {
+	return appendVarints(data, s.Retention.MaxBytes, uint64(s.Retention.MaxAge), uint64(s.KeyWindow),
+		s.Revision.HistoryID, s.Revision.Version, s.SegmentBytes, uint64(s.SegmentAge))
+}
+
+func (d *stateDecoder) readSettings() Settings {
+	settings := Settings{
+		Retention:    Retention{MaxBytes: d.readUint(), MaxAge: d.readDuration()},
+		KeyWindow:    d.readDuration(),
+		Revision:     Revision{HistoryID: d.readUint(), Version: d.readUint()},
+		SegmentBytes: d.readUint(), SegmentAge: d.readDuration(),
+	}
+	d.failed = d.failed || settings.KeyWindow <= 0 || settings.KeyWindow > MaxDuration
+	return settings
+}
+
+// Settings returns the log's settings, or the zero value before its upgrade entry.
+func (s *logState) Settings() Settings { return s.settings }
+
+func (s *logState) executeSetSettings(body []byte) {
+	decoder := stateDecoder{data: body}
+	if proposed := decoder.readSettings(); !decoder.failed {
+		s.replaceSettings(s.settings.Merge(proposed))
+	}
+}
+
+// replaceSettings first records which keys have expired, so that a longer window revives none.
+func (s *logState) replaceSettings(settings Settings) {
+	s.minKeySeconds = s.computeMinKeySeconds()
+	s.settings = settings
+}
