@@ -10,8 +10,9 @@
 // Kafka tells null from empty. An empty field is therefore marked, by a length of zero in two bytes, if it is a key
 // that is not null, or a value that is null. A decoder that does not know the mark reads an empty field.
 //
-// The extension is the bytes 0x81 0x00 and the producer's timestamp as a zigzag varint. No encoder writes a header count
-// in such a needlessly long form, so a batch needs no flag for it. The other forms of that kind are reserved.
+// The extension holds the producer's timestamp as a zigzag varint: after the bytes 0x81 0x00 its value, and after 0x82 0x00
+// its difference from the batch's last such value, modulo 2^64. No encoder writes a header count in such a needlessly long
+// form, so a batch needs no flag for it. The other forms of that kind are reserved.
 //
 // Decoding copies nothing: decoded records alias the batch. No input makes a decoder panic.
 package record

@@ -31,7 +31,9 @@ func (q KeyQuery) AppendMatches(
 			if matchCount <= q.MaxRecords {
 				copied := NewIterator(bytes.Clone(batch[start:end]))
 				copied.Next()
-				found = append(found, Stored{Record: copied.Record(), Offset: offset, Timestamp: timestamp})
+				match := Stored{Record: copied.Record(), Offset: offset, Timestamp: timestamp}
+				match.ProducerTime, _ = iterator.ProducerTime() // It may be relative to an earlier record.
+				found = append(found, match)
 			}
 			matchCount--
 		}

@@ -8,8 +8,13 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// producerTimeMark starts the extension.
-const producerTimeMark = "\x81\x00"
+// The marks that start an extension. With relative times, a batch is no larger than in Kafka's encoding.
+const (
+	absoluteTimeMark  = "\x81\x00"
+	relativeTimeMark  = "\x82\x00"
+	timeMarkBytes     = 2
+	maxExtensionBytes = timeMarkBytes + binary.MaxVarintLen64
+)
 
 // EventTime returns the record's ProducerTime or, if it has none, its Timestamp, in milliseconds since the Unix epoch.
 func (s *Stored) EventTime() int64 {
@@ -55,23 +60,34 @@ func HashContents(batch []byte) uint64 {
 	return hasher.Sum64()
 }
 
-func computeProducerTimeSize(producerTime int64) int {
-	var buffer [binary.MaxVarintLen64]byte
-	return len(producerTimeMark) + binary.PutVarint(buffer[:], producerTime)
+func (e *Encoder) appendProducerTime(batch []byte, producerTime int64) []byte {
+	if e.hasBaseTime {
+		return binary.AppendVarint(append(batch, relativeTimeMark...), producerTime-e.baseTime)
+	}
+	e.baseTime = producerTime
+	e.hasBaseTime = true
+	return binary.AppendVarint(append(batch, absoluteTimeMark...), producerTime)
 }
 
-func appendProducerTime(batch []byte, producerTime int64) []byte {
-	return binary.AppendVarint(append(batch, producerTimeMark...), producerTime)
-}
-
-// cutProducerTime splits the extension from buffer, if it starts with one. rest is empty if the extension is malformed.
-func cutProducerTime(buffer []byte) (producerTime int64, rest []byte) {
-	if len(buffer) < len(producerTimeMark) || string(buffer[:len(producerTimeMark)]) != producerTimeMark {
-		return 0, buffer
+// cutProducerTime reads the extension, if buffer starts with one. rest is empty if the extension is malformed.
+func (it *Iterator) cutProducerTime(buffer []byte) (rest []byte) {
+	it.producerTime = 0
+	if len(buffer) < timeMarkBytes {
+		return buffer
 	}
-	producerTime, sizeBytes := binary.Varint(buffer[len(producerTimeMark):])
-	if sizeBytes <= 0 {
-		return 0, nil
+	isAbsolute := string(buffer[:timeMarkBytes]) == absoluteTimeMark
+	if !isAbsolute && string(buffer[:timeMarkBytes]) != relativeTimeMark {
+		return buffer
 	}
-	return producerTime, buffer[len(producerTimeMark)+sizeBytes:]
+	value, sizeBytes := binary.Varint(buffer[timeMarkBytes:])
+	switch {
+	case sizeBytes <= 0:
+		return nil
+	case isAbsolute:
+		it.baseTime = value
+		it.producerTime = value
+	default:
+		it.producerTime = it.baseTime + value
+	}
+	return buffer[timeMarkBytes+sizeBytes:]
 }

@@ -35,3 +35,10 @@ func TestContentHashIgnoresOnlyProducerTimes(t *testing.T) {
 		require.Zero(t, testing.AllocsPerRun(10, func() { HashContents(batch) }))
 	}
 }
+
+func TestKeyMatchKeepsItsProducerTime(t *testing.T) {
+	records := []Record{{HasProducerTime: true, ProducerTime: 100}, {Key: []byte("k"), HasProducerTime: true, ProducerTime: 93}}
+	found, _, err := KeyQuery{Key: []byte("k"), Until: 2, MaxRecords: 1}.AppendMatches(nil, AppendBatch(nil, records), 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, []Stored{{Record: records[1], Offset: 1}}, found)
+}

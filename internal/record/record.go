@@ -80,14 +80,7 @@ type Stored struct {
 }
 
 // EncodedSize returns the number of bytes that Append adds for r.
-func (r Record) EncodedSize() int {
-	size := fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
-		uvarintSize(r.Headers.count) + len(r.Headers.encoded)
-	if r.HasProducerTime {
-		size += computeProducerTimeSize(r.ProducerTime)
-	}
-	return size
-}
+func (r Record) EncodedSize() int { return new(Encoder).Measure(&r) }
 
 // Hash returns a hash of only the key, the value and the headers. Replicated state contains it, so it must not change.
 func (r Record) Hash() uint64 {
@@ -96,28 +89,51 @@ func (r Record) Hash() uint64 {
 
 // BatchSize returns the number of bytes that AppendBatch adds for records.
 func BatchSize(records []Record) int {
+	var encoder Encoder
 	size := 0
 	for i := range records {
-		size += records[i].EncodedSize()
+		size += encoder.Measure(&records[i])
+	}
+	return size
+}
+
+// Encoder takes consecutive records of one batch, either all in Measure or all in Append. The zero value is ready.
+type Encoder struct {
+	// baseTime is the first ProducerTime, to which the later ones are relative.
+	baseTime    int64
+	hasBaseTime bool
+}
+
+// Measure returns the number of bytes that Append adds for r.
+func (e *Encoder) Measure(r *Record) int {
+	size := fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
+		uvarintSize(r.Headers.count) + len(r.Headers.encoded)
+	if r.HasProducerTime {
+		var buffer [maxExtensionBytes]byte
+		size += len(e.appendProducerTime(buffer[:0], r.ProducerTime))
 	}
 	return size
 }
 
 // Append appends the encoding of r to batch and returns the extended slice.
-func Append(batch []byte, r Record) []byte {
+func (e *Encoder) Append(batch []byte, r *Record) []byte {
 	batch = appendMarkableField(batch, r.Key, r.HasEmptyKey)
 	batch = appendMarkableField(batch, r.Value, r.HasNullValue)
 	if r.HasProducerTime {
-		batch = appendProducerTime(batch, r.ProducerTime)
+		batch = e.appendProducerTime(batch, r.ProducerTime)
 	}
 	batch = binary.AppendUvarint(batch, uint64(r.Headers.count))
 	return append(batch, r.Headers.encoded...)
 }
 
+// Append appends an encoding of r that depends on no other record.
+func Append(batch []byte, r Record) []byte { return new(Encoder).Append(batch, &r) }
+
 // AppendBatch appends the encoding of records to batch and returns the extended slice.
 func AppendBatch(batch []byte, records []Record) []byte {
+	var encoder Encoder
 	for i := range records {
-		batch = Append(batch, records[i])
+		batch = encoder.Append(batch, &records[i])
 	}
 	return batch
 }
@@ -148,7 +164,8 @@ type Iterator struct {
 	// extensionStart and extensionEnd are the distances from the extension's bounds to the end of the batch. They are
 	// equal if the record has none.
 	extensionStart, extensionEnd int
-	producerTime                 int64
+	// baseTime is the last absolute producerTime.
+	producerTime, baseTime int64
 
 	hasEmptyKey, hasNullValue bool
 }
@@ -166,7 +183,7 @@ func (it *Iterator) Next() bool {
 	it.hasNullValue = isMarked(rest)
 	value, rest, valueOK := cutField(rest)
 	it.extensionStart = len(rest)
-	it.producerTime, rest = cutProducerTime(rest)
+	rest = it.cutProducerTime(rest)
 	it.extensionEnd = len(rest)
 	headerCount, countSize := binary.Uvarint(rest)
 	if !keyOK || !valueOK || countSize <= 0 || headerCount > uint64(len(rest)) {
