@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/wal"
@@ -147,8 +148,8 @@ func (n *Node) persistWitnesses() {
 
 // Health summarises the state of a node for operators.
 type Health struct {
-	// AppendP99 covers the appends that this node's leaders committed in the last one to two seconds.
-	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
+	Appends                                                shard.AppendSummary
+	FsyncDelay, ApplyDelay                                 time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
 	PacketLossPercent                                      int
 	// RoundTrip, which is at least the ClientDelay, and Cause are those of the health.Report of the node.
@@ -170,7 +171,7 @@ func (n *Node) Health() Health {
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.IsOverloaded(),
 		PacketLossPercent: int(measured.PacketLossPercent),
-		AppendP99:         n.ComputeAppendP99(),
+		Appends:           n.SummarizeAppends(),
 		BacklogBytes:      uint64(n.pool.Backlog().Bytes),
 		DiskFreeBytes:     uint64(measured.DiskFreeBytes),
 		WALBytes:          uint64(n.wal.SizeBytes()),

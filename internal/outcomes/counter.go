@@ -12,6 +12,9 @@ import (
 const (
 	// ReportInterval is the time between two reports of a client.
 	ReportInterval = time.Second
+	// MinTimeout is the shortest timeout that a healthy cluster is expected to meet. The failure of an append with a
+	// shorter one, such as that of a context which has almost expired, is no miss.
+	MinTimeout = 100 * time.Millisecond
 	// MaxLogs bounds AppendOutcomes.MissedCountsByLog.
 	MaxLogs = 1000
 	// BucketCount bounds AppendOutcomes.LatencyCounts. The last bucket ends at 67 s and takes all longer latencies too.

@@ -173,7 +173,11 @@ func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) 
 	startTime := time.Now()
 	response, err := s.runAppend(ctx, request)
 	if !forward.IsForwarded(ctx) {
-		s.countUnaryAppend(request.Log, time.Since(startTime), err)
+		timeout := weirv1.DefaultAppendTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = deadline.Sub(startTime)
+		}
+		s.countUnaryAppend(request.Log, timeout, time.Since(startTime), err)
 	}
 	return response, err
 }

@@ -40,10 +40,13 @@ func isMiss(failure *weirv1.Error) bool {
 }
 
 // countUnaryAppend counts an append at the node that its publisher called.
-func (s *logService) countUnaryAppend(log string, latency time.Duration, err error) {
+func (s *logService) countUnaryAppend(log string, timeout, latency time.Duration, err error) {
 	if err == nil {
 		s.outcomes.AddAcknowledgement(latency)
-	} else if state := s.cluster.Catalog(); isMiss(convertError(state, err)) && state.LogByName(log) != nil {
+		return
+	}
+	state := s.cluster.Catalog()
+	if timeout >= outcomes.MinTimeout && isMiss(convertError(state, err)) && state.LogByName(log) != nil {
 		s.outcomes.Add(&weirv1.AppendOutcomes{
 			MissedCount: 1, MissedCountsByLog: map[string]uint64{strings.Clone(log): 1},
 		})
@@ -64,6 +67,6 @@ func (s *logService) countStreamResults(results []*weirv1.AppendResult) {
 }
 
 // CountAppend adds the result of one append to the cluster's status.
-func (g *Gateway) CountAppend(log string, latency time.Duration, err error) {
-	g.server.logs.countUnaryAppend(log, latency, err)
+func (g *Gateway) CountAppend(log string, timeout, latency time.Duration, err error) {
+	g.server.logs.countUnaryAppend(log, timeout, latency, err)
 }

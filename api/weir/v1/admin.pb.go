@@ -771,8 +771,11 @@ type NodeStatus struct {
 	RoundTripMs float64 `protobuf:"fixed64,31,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// Whether the node may have records that await an archive, as beside a full or hung disk.
 	ArchivesPending bool `protobuf:"varint,32,opt,name=archives_pending,json=archivesPending,proto3" json:"archives_pending,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The appends that the node's leaders acknowledged in the last 5 s, and the records that those stored.
+	AppendsPerSecond float64 `protobuf:"fixed64,40,opt,name=appends_per_second,json=appendsPerSecond,proto3" json:"appends_per_second,omitempty"`
+	RecordsPerSecond float64 `protobuf:"fixed64,41,opt,name=records_per_second,json=recordsPerSecond,proto3" json:"records_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -971,6 +974,20 @@ func (x *NodeStatus) GetArchivesPending() bool {
 		return x.ArchivesPending
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAppendsPerSecond() float64 {
+	if x != nil {
+		return x.AppendsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRecordsPerSecond() float64 {
+	if x != nil {
+		return x.RecordsPerSecond
+	}
+	return 0
 }
 
 // Problem is one finding of GetStatus.
@@ -2520,14 +2537,17 @@ func (x *GetStatusRequest) GetLogSearch() string {
 
 // AppendSummary is what publishers saw in the last 5 s.
 type AppendSummary struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	AcknowledgedPerSecond float64                `protobuf:"fixed64,1,opt,name=acknowledged_per_second,json=acknowledgedPerSecond,proto3" json:"acknowledged_per_second,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the logs' leaders counted them. A Kafka batch is one append.
+	AcknowledgedPerSecond float64 `protobuf:"fixed64,1,opt,name=acknowledged_per_second,json=acknowledgedPerSecond,proto3" json:"acknowledged_per_second,omitempty"`
 	// Appends that ended as busy or timed out.
 	MissedPerSecond float64 `protobuf:"fixed64,2,opt,name=missed_per_second,json=missedPerSecond,proto3" json:"missed_per_second,omitempty"`
 	// Of the acknowledged appends. It is absent if no latency is known.
-	P99Ms         *float64 `protobuf:"fixed64,3,opt,name=p99_ms,json=p99Ms,proto3,oneof" json:"p99_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	P99Ms *float64 `protobuf:"fixed64,3,opt,name=p99_ms,json=p99Ms,proto3,oneof" json:"p99_ms,omitempty"`
+	// The records that the acknowledged appends stored.
+	RecordsPerSecond float64 `protobuf:"fixed64,4,opt,name=records_per_second,json=recordsPerSecond,proto3" json:"records_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendSummary) Reset() {
@@ -2581,18 +2601,26 @@ func (x *AppendSummary) GetP99Ms() float64 {
 	return 0
 }
 
+func (x *AppendSummary) GetRecordsPerSecond() float64 {
+	if x != nil {
+		return x.RecordsPerSecond
+	}
+	return 0
+}
+
 type LogStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "healthy", "degraded", "failing" (appends were missed) or "unavailable".
+	// "healthy", "lagging" (a replica's apply is slow), "degraded", "failing" (appends were missed) or "unavailable".
 	Health          string  `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
 	MissedPerSecond float64 `protobuf:"fixed64,3,opt,name=missed_per_second,json=missedPerSecond,proto3" json:"missed_per_second,omitempty"`
 	Leader          string  `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The nodes of its replicas.
 	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The highest lag of a replica.
+	// The highest lag of the replicas that answered. is_lag_unknown means that one did not.
 	LagBytes      uint64 `protobuf:"varint,6,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
 	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	IsLagUnknown  bool   `protobuf:"varint,8,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2674,6 +2702,13 @@ func (x *LogStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *LogStatus) GetIsLagUnknown() bool {
+	if x != nil {
+		return x.IsLagUnknown
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -4471,7 +4506,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xbe\a\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x9a\b\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -4498,7 +4533,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15unavailable_log_count\x18\x15 \x01(\rH\x00R\x13unavailableLogCount\x88\x01\x01\x12%\n" +
 	"\x0edegraded_cause\x18\x1e \x01(\tR\rdegradedCause\x12\"\n" +
 	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMs\x12)\n" +
-	"\x10archives_pending\x18  \x01(\bR\x0farchivesPendingB\x18\n" +
+	"\x10archives_pending\x18  \x01(\bR\x0farchivesPending\x12,\n" +
+	"\x12appends_per_second\x18( \x01(\x01R\x10appendsPerSecond\x12,\n" +
+	"\x12records_per_second\x18) \x01(\x01R\x10recordsPerSecondB\x18\n" +
 	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
@@ -4620,12 +4657,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15DeleteArchiveResponse\"1\n" +
 	"\x10GetStatusRequest\x12\x1d\n" +
 	"\n" +
-	"log_search\x18\x01 \x01(\tR\tlogSearch\"\x9a\x01\n" +
+	"log_search\x18\x01 \x01(\tR\tlogSearch\"\xc8\x01\n" +
 	"\rAppendSummary\x126\n" +
 	"\x17acknowledged_per_second\x18\x01 \x01(\x01R\x15acknowledgedPerSecond\x12*\n" +
 	"\x11missed_per_second\x18\x02 \x01(\x01R\x0fmissedPerSecond\x12\x1a\n" +
-	"\x06p99_ms\x18\x03 \x01(\x01H\x00R\x05p99Ms\x88\x01\x01B\t\n" +
-	"\a_p99_ms\"\xc8\x01\n" +
+	"\x06p99_ms\x18\x03 \x01(\x01H\x00R\x05p99Ms\x88\x01\x01\x12,\n" +
+	"\x12records_per_second\x18\x04 \x01(\x01R\x10recordsPerSecondB\t\n" +
+	"\a_p99_ms\"\xee\x01\n" +
 	"\tLogStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12*\n" +
@@ -4633,7 +4671,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12\x1b\n" +
 	"\tlag_bytes\x18\x06 \x01(\x04R\blagBytes\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\xd6\x04\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\x12$\n" +
+	"\x0eis_lag_unknown\x18\b \x01(\bR\fisLagUnknown\"\xd6\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +

@@ -49,6 +49,10 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	text.addLine("")
 	text.addRow("NODE", "ROLE", "STATE", "BACKLOG", "BACKLOG ENTRIES", "LAG", "STORED", "RECOVERY")
 	for _, replica := range log.Replicas {
+		if replica.State == "unreachable" {
+			text.addRow(replica.Node, formatOptional(replica.Role), replica.State, "-", "-", "unknown", "-", "-")
+			continue
+		}
 		text.addRow(replica.Node, formatOptional(replica.Role), replica.State, formatBytes(replica.BacklogBytes), replica.BacklogEntries,
 			formatBytes(replica.LagBytes), formatBytes(replica.StoredBytes), formatRecovery(replica.Recovery))
 	}

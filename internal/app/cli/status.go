@@ -48,8 +48,8 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 		status.ClusterId, status.Health, status.LogCount, status.DegradedLogCount, status.UnavailableLogCount,
 		formatOptional(status.CatalogLeader), ids.DecodeClusterVersion(status.ClusterVersion))
 	if appends := status.Appends; appends != nil {
-		text.addLine("publishers: %.1f appends/s, %.1f misses/s, p99 %s",
-			appends.AcknowledgedPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))
+		text.addLine("publishers: %.1f appends/s with %.1f records/s, %.1f misses/s, p99 %s",
+			appends.AcknowledgedPerSecond, appends.RecordsPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))
 	}
 	text.addLine("")
 	text.addRow("NODE", "ZONE", "STATE", "REPLICAS", "LEADERS", "PAUSED", "RECOVERING", "BACKLOG", "LAG", "FSYNC",
@@ -96,8 +96,15 @@ func addLogStatuses(text *textOutput, status *weirv1.GetStatusResponse, search s
 	}
 	for _, log := range status.Logs[:min(len(status.Logs), maxListedItems)] {
 		text.addRow(log.Name, log.Health, log.MissedPerSecond, formatOptional(log.Leader), strings.Join(log.Nodes, ","),
-			formatBytes(log.LagBytes), formatOptional(log.Problem))
+			formatLag(log.LagBytes, log.IsLagUnknown), formatOptional(log.Problem))
 	}
+}
+
+func formatLag(lagBytes uint64, isUnknown bool) string {
+	if isUnknown {
+		return "unknown"
+	}
+	return formatBytes(lagBytes)
 }
 
 // formatLatency formats a duration that is 0 when there was nothing to measure.

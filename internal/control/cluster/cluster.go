@@ -195,10 +195,10 @@ func (c *Cluster) Catalog() *catalog.State { return c.catalog.State() }
 // ClusterVersion returns the cluster version of Catalog.
 func (c *Cluster) ClusterVersion() ids.ClusterVersion { return c.Catalog().ClusterVersion() }
 
-// Ready reports whether the node is a member and has started its replicas.
+// Ready reports whether the node is a member, has started its replicas, and has not begun to stop.
 func (c *Cluster) Ready() bool {
 	s := c.session.Load()
-	return s != nil && s.reconciled.Load() != nil && c.Catalog().Node(s.identity.NodeID) != nil
+	return s != nil && s.reconciled.Load() != nil && c.Catalog().Node(s.identity.NodeID) != nil && !c.stopping.Load()
 }
 
 // ResolveLog returns the user log with the given name. It asks the catalog's leader only if the local

@@ -134,6 +134,13 @@ func (h *HostedReplica) FinishInstall(accepted bool) {
 }
 
 func (h *HostedReplica) CompleteAppend(token replica.Token, result replica.AppendResult) {
+	switch result.Result.Outcome {
+	case sequencer.OutcomeStored, sequencer.OutcomeDuplicate, sequencer.OutcomeRetried:
+		if h.log != ids.CatalogLog {
+			h.shard.acknowledged.AddAppend(h.shard.now, result.Result.RecordCount)
+		}
+	default:
+	}
 	h.shard.completeAppend(token, &result)
 }
 

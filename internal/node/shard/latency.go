@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/saltmarsh/weir/internal/outcomes"
 )
 
 const (
@@ -39,15 +41,24 @@ func (w *latencyWindow) record(now, latency time.Duration) {
 	_ = w.histograms.Current.RecordValue(min(max(latency, 0), maxLatency).Microseconds())
 }
 
-// ComputeAppendP99 covers the appends that were committed in the last one to two seconds.
-func (set *Set) ComputeAppendP99() time.Duration {
+// AppendSummary describes the appends that a node's leaders have acknowledged.
+type AppendSummary struct {
+	// P99 covers the last one to two seconds, and Rates the last outcomes.WindowDuration.
+	P99   time.Duration
+	Rates outcomes.Rates
+}
+
+// SummarizeAppends adds up the recent appends of all shards.
+func (set *Set) SummarizeAppends() (summary AppendSummary) {
 	merged := hdrhistogram.New(1, maxLatency.Microseconds(), latencyDigits)
 	for _, s := range set.shards {
 		// A stopped shard adds nothing.
 		_ = s.call(func() {
 			s.latencies.advance(s.now)
 			merged.Merge(s.latencies.histograms.Merge())
+			s.acknowledged.AddRatesTo(&summary.Rates, s.now)
 		})
 	}
-	return time.Duration(merged.ValueAtQuantile(99)) * time.Microsecond
+	summary.P99 = time.Duration(merged.ValueAtQuantile(99)) * time.Microsecond
+	return summary
 }

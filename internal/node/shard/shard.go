@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
@@ -54,6 +55,7 @@ type shard struct {
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
 	latencies     *latencyWindow
+	acknowledged  outcomes.RateMeter
 	// unreleased lists the completed appends of this iteration, which still hold their reservations.
 	unreleased []admission.Completion
 }

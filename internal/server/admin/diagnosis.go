@@ -31,6 +31,17 @@ func (v *survey) canWrite(replica *weirv1.ReplicaStatus) bool {
 		fromMilliseconds(host.GetFsyncDelayMs()) < weirv1.DefaultAppendTimeout
 }
 
+// hasSlowApply reports whether a node's apply is slow over all its logs. status may be nil.
+func hasSlowApply(status *weirv1.NodeStatus) bool {
+	return status.GetDegradedCause() == health.CauseApply.String() || fromMilliseconds(status.GetApplyDelayMs()) >= reportedApplyDelay
+}
+
+// isApplyLagging reports whether a replica's apply has long been behind, or waits on a node whose apply is slow.
+func (v *survey) isApplyLagging(replica *weirv1.ReplicaStatus) bool {
+	behind := fromMilliseconds(replica.ApplyBehindMs)
+	return behind >= slowLogApplyDelay || (behind > 0 && hasSlowApply(v.nodes[ids.ReplicaID(replica.ReplicaId).Node()]))
+}
+
 // diagnoseNode adds the problems of a reachable node, causes before their effects.
 func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, findings *nodeFindings) {
 	fsyncDelay := fromMilliseconds(status.FsyncDelayMs)
@@ -46,7 +57,7 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 	switch {
 	case status.DiskFreeBytes < health.ReservedDiskBytes:
 		// Apply waits for disk space, which is reported above.
-	case status.DegradedCause == health.CauseApply.String() || applyDelay >= reportedApplyDelay:
+	case hasSlowApply(status):
 		affected := findings.hosted
 		if findings.behind.count > 0 {
 			affected = findings.behind

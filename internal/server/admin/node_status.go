@@ -32,7 +32,8 @@ func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv
 		Node:              &weirv1.Node{Name: s.cluster.Name(), Id: uint32(s.cluster.NodeID())},
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		Reachable:         true, Version: s.Version, PacketLossPercent: uint32(health.PacketLossPercent),
-		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.AppendP99),
+		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.Appends.P99),
+		AppendsPerSecond: health.Appends.Rates.AppendsPerSecond, RecordsPerSecond: health.Appends.Rates.RecordsPerSecond,
 		BacklogBytes: health.BacklogBytes, DiskFreeBytes: health.DiskFreeBytes, WalBytes: health.WALBytes, EntryCacheBytes: health.EntryCacheBytes,
 	}
 	status.DegradedCause = health.Cause.String()

@@ -4,6 +4,8 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,13 +20,15 @@ type logHealth int
 
 const (
 	logHealthy logHealth = iota
+	// logLagging has all its replicas, but one of them applies too slowly.
+	logLagging
 	logDegraded
 	logFailing
 	logUnavailable
 )
 
 func (h logHealth) String() string {
-	return [...]string{"healthy", "degraded", "failing", "unavailable"}[h]
+	return [...]string{"healthy", "lagging", "degraded", "failing", "unavailable"}[h]
 }
 
 type rankedLog struct {
@@ -51,6 +55,8 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 			entry.health = logFailing
 		case view.lacksSpare() || view.isDegraded() || view.hasDamage():
 			entry.health = logDegraded
+		case view.countReplicas(b.isApplyLagging) > 0:
+			entry.health = logLagging
 		}
 		// The small lag of a healthy log would reorder the lists at every call.
 		if entry.health != logHealthy {
@@ -68,9 +74,10 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 }
 
 func (b *statusBuilder) addAppends(ranked []rankedLog) {
-	summary := &weirv1.AppendSummary{
-		AcknowledgedPerSecond: computeRate(b.outcomes.AcknowledgedCount),
-		MissedPerSecond:       computeRate(b.outcomes.MissedCount),
+	summary := &weirv1.AppendSummary{MissedPerSecond: computeRate(b.outcomes.MissedCount)}
+	for _, status := range b.nodes {
+		summary.AcknowledgedPerSecond += status.AppendsPerSecond
+		summary.RecordsPerSecond += status.RecordsPerSecond
 	}
 	if p99, isKnown := outcomes.ComputePercentile(&b.outcomes, 99); isKnown {
 		summary.P99Ms = new(toMilliseconds(p99))
@@ -85,8 +92,9 @@ func (b *statusBuilder) addAppends(ranked []rankedLog) {
 			failing.add(entry.view.log)
 		}
 	}
+	acknowledgedCount := uint64(math.Round(summary.AcknowledgedPerSecond * outcomes.WindowDuration.Seconds()))
 	b.addProblem(severityCritical, "missed-appends", "", failing, "%d of %d appends were busy or timed out in the last %v",
-		b.outcomes.MissedCount, b.outcomes.MissedCount+b.outcomes.AcknowledgedCount, outcomes.WindowDuration)
+		b.outcomes.MissedCount, b.outcomes.MissedCount+acknowledgedCount, outcomes.WindowDuration)
 }
 
 // listLogs lists the logs whose names contain search, an exact match first, or without a search the unhealthy ones.
@@ -113,6 +121,10 @@ func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
 		for _, hosted := range entry.view.replicas {
 			status.Nodes = append(status.Nodes, hosted.Node)
 			status.LagBytes = max(status.LagBytes, hosted.LagBytes)
+			status.IsLagUnknown = status.IsLagUnknown || hosted.State == stateUnreachable
+			if status.Problem == "" && b.isApplyLagging(hosted) {
+				status.Problem = fmt.Sprintf("apply on %s is behind", hosted.Node)
+			}
 		}
 		b.response.Logs = append(b.response.Logs, status)
 	}

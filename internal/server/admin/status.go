@@ -108,7 +108,7 @@ type nodeFindings struct {
 	lagBytes                uint64
 	// unavailableLogCount counts the hosted logs whose health is logUnavailable.
 	unavailableLogCount uint32
-	// slowApply logs have a replica on the node whose apply has long been behind.
+	// slowApply logs have a replica on the node for which isApplyLagging is true.
 	slowApply logList
 	// damaged logs have a replica on the node whose repair has failed.
 	damaged logList
@@ -216,7 +216,7 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 				findings.fullBudgets[resource].add(view.log)
 			}
 		}
-		if fromMilliseconds(status.ApplyBehindMs) >= slowLogApplyDelay {
+		if b.isApplyLagging(status) {
 			findings.slowApply.add(view.log)
 		}
 		if status.HasDamage {

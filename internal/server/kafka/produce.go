@@ -104,7 +104,7 @@ func (c *connection) startProduce(
 		if mayRewindSequences {
 			c.acknowledgements.refuseFalseRetries(pending)
 		}
-		c.server.countResults(pending, time.Since(startTime))
+		c.server.countResults(pending, convertMilliseconds(request.TimeoutMillis), time.Since(startTime))
 		for index := range pending.partitions {
 			partition := &pending.partitions[index]
 			partition.result.Err = c.gaps.convertGap(partition.log, partition.sequence, partition.result.Err)
@@ -129,11 +129,11 @@ func (c *connection) refuseEmptyProduce(header requestHeader) *exchange {
 }
 
 // countResults adds the results of a request to the cluster's status.
-func (s *Server) countResults(completed *produceCall, latency time.Duration) {
+func (s *Server) countResults(completed *produceCall, timeout, latency time.Duration) {
 	state := s.config.Cluster.Catalog()
 	for _, partition := range completed.partitions {
 		if log := state.Log(partition.log); log != nil {
-			s.config.Gateway.CountAppend(log.Name, latency, partition.result.Err)
+			s.config.Gateway.CountAppend(log.Name, timeout, latency, partition.result.Err)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Certificates struct {
 type certificateSet struct {
 	keyPair     tls.Certificate
 	authorities *x509.CertPool
+	// expiry is when the last chain from keyPair to one of authorities stops being valid.
+	expiry time.Time
 }
 
 // LoadCertificates reads a node's certificate directory, and checks that other nodes would accept it.
@@ -81,17 +83,31 @@ func readCertificateSet(directory string) (set *certificateSet, err error) {
 		return nil, err
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if err := set.verifyNode(chain, usage); err != nil {
+		verifiedChains, err := set.verifyNode(chain, usage)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", CertificateFileName, err)
 		}
+		set.expiry = computeExpiry(verifiedChains)
 	}
 	return set, nil
 }
 
-// verifyNode checks that chain, whose first element is the leaf, is a node's certificate.
-func (s *certificateSet) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+// computeExpiry returns the time from which each of chains has an expired certificate.
+func computeExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(expiry) {
+			expiry = first.NotAfter
+		}
+	}
+	return expiry
+}
+
+// verifyNode checks that chain, whose first element is the leaf, is a node's certificate. It returns the
+// chains from that leaf to an authority.
+func (s *certificateSet) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return errors.New("no certificate was presented")
+		return nil, errors.New("no certificate was presented")
 	}
 	options := x509.VerifyOptions{
 		Roots: s.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
@@ -99,13 +115,14 @@ func (s *certificateSet) verifyNode(chain []*x509.Certificate, usage x509.ExtKey
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
-		return err
+	verifiedChains, err := chain[0].Verify(options)
+	if err != nil {
+		return nil, err
 	}
 	if !isNodeCertificate(chain[0]) {
-		return fmt.Errorf("certificate %q is not a node's: it lacks OU=%s", chain[0].Subject, NodeOrganizationalUnit)
+		return nil, fmt.Errorf("certificate %q is not a node's: it lacks OU=%s", chain[0].Subject, NodeOrganizationalUnit)
 	}
-	return nil
+	return verifiedChains, nil
 }
 
 func isNodeCertificate(certificate *x509.Certificate) bool {
@@ -136,14 +153,15 @@ func (c *Certificates) Watch(ctx context.Context, logger *slog.Logger) {
 			logger.Info("reloaded the certificates", "expiry", c.Expiry())
 		}
 		if time.Until(c.Expiry()) < expiryWarningPeriod && time.Since(lastWarningTime) > expiryWarningInterval {
-			logger.Warn("the node's certificate expires soon; renew it with 'weir certs create'", "expiry", c.Expiry())
+			logger.Warn("the node's certificate or its CA expires soon; renew that one with 'weir certs'",
+				"expiry", c.Expiry(), "certificate_expiry", c.current.Load().keyPair.Leaf.NotAfter)
 			lastWarningTime = time.Now()
 		}
 	}
 }
 
-// Expiry returns the time at which the certificate in use expires.
-func (c *Certificates) Expiry() time.Time { return c.current.Load().keyPair.Leaf.NotAfter }
+// Expiry returns the time at which the certificate in use expires, or the CA that has signed it.
+func (c *Certificates) Expiry() time.Time { return c.current.Load().expiry }
 
 // NewHTTPConfig returns the configuration of the HTTP listener, which accepts no client certificate.
 func (c *Certificates) NewHTTPConfig() *tls.Config {
@@ -170,7 +188,7 @@ func (c *Certificates) NewGRPCConfig() *tls.Config {
 func (c *Certificates) NewPeerConfig() *tls.Config {
 	requireNode := func(usage x509.ExtKeyUsage) func(tls.ConnectionState) error {
 		return func(state tls.ConnectionState) error {
-			if err := c.current.Load().verifyNode(state.PeerCertificates, usage); err != nil {
+			if _, err := c.current.Load().verifyNode(state.PeerCertificates, usage); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil

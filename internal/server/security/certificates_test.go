@@ -85,6 +85,16 @@ func TestExpiredCertificateIsNotLoaded(t *testing.T) {
 	require.Equal(t, expectedExpiry, running.Expiry())
 }
 
+func TestExpiryIsThatOfAnEarlierCA(t *testing.T) {
+	directory := t.TempDir()
+	running := issueTestCertificates(t, directory)
+	require.WithinDuration(t, time.Now().Add(time.Hour), running.Expiry(), time.Minute)
+	require.NoError(t, IssueCertificates(directory, testSubjects, 2*authorityValidity))
+	_, err := running.Reload()
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(authorityValidity), running.Expiry(), time.Hour)
+}
+
 func TestDialingNodeVerifiesTheListener(t *testing.T) {
 	node := issueTestCertificates(t, t.TempDir())
 	other := issueTestCertificates(t, t.TempDir())

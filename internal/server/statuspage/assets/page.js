@@ -41,8 +41,9 @@ function showOutdated(health, reason) {
 }
 
 /** @param {ClusterStatus["appends"]} appends */
-function showAppends({ acknowledgedPerSecond, missedPerSecond, p99Ms }) {
+function showAppends({ acknowledgedPerSecond, recordsPerSecond, missedPerSecond, p99Ms }) {
   findElement("#append-rate").textContent = formatRate(acknowledgedPerSecond);
+  findElement("#record-rate").textContent = formatRate(recordsPerSecond);
   Object.assign(findElement("#miss-rate"), { className: missedPerSecond > 0 ? "critical" : "", textContent: formatRate(missedPerSecond) });
   findElement("#append-p99").textContent = formatLatency(p99Ms) || "no data";
 }

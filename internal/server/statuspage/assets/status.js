@@ -11,7 +11,7 @@
  * @property {NodeStatus[]} nodes
  * @property {Problem[]} problems
  * @property {Recovery[]} recoveries
- * @property {{acknowledgedPerSecond: number, missedPerSecond: number, p99Ms?: number}} appends
+ * @property {{acknowledgedPerSecond: number, recordsPerSecond: number, missedPerSecond: number, p99Ms?: number}} appends
  * @property {LogStatus[]} logs
  * @property {number} selectedLogCount
  */
@@ -19,11 +19,12 @@
 /**
  * @typedef {object} LogStatus
  * @property {string} name
- * @property {"healthy" | "degraded" | "failing" | "unavailable"} health
+ * @property {"healthy" | "lagging" | "degraded" | "failing" | "unavailable"} health
  * @property {number} missedPerSecond
  * @property {string} leader
  * @property {string[]} nodes
  * @property {string} lagBytes
+ * @property {boolean} isLagUnknown
  * @property {string} problem
  */
 

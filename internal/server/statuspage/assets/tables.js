@@ -13,12 +13,15 @@ const PROBLEM_COLUMNS = [
   { title: "Affected logs", layout: "prose", getText: formatAffectedLogs },
 ];
 
+/** @type {Record<string, string>} */
+const LOG_SEVERITIES = { failing: "critical", lagging: "warning" };
+
 /** @type {Column<LogStatus>[]} */
 const LOG_COLUMNS = [
   { title: "Log", getText: (log) => log.name },
-  { title: "Health", getText: (log) => log.health, getSeverity: (log) => (log.health === "failing" ? "critical" : log.health) },
+  { title: "Health", getText: (log) => log.health, getSeverity: (log) => LOG_SEVERITIES[log.health] ?? log.health },
   { title: "Misses/s", layout: "number", getText: (log) => formatRate(log.missedPerSecond) },
-  { title: "Lag", layout: "number", getText: (log) => formatBytes(Number(log.lagBytes)) },
+  { title: "Lag", layout: "number", getText: (log) => (log.isLagUnknown ? "unknown" : formatBytes(Number(log.lagBytes))) },
   { title: "Leader", getText: (log) => log.leader },
   { title: "Nodes", getText: (log) => log.nodes.join(", ") },
   { title: "Problem", layout: "prose", getText: (log) => log.problem },
