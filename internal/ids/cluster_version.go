@@ -16,9 +16,19 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// MaxClusterVersion is the highest version that this program supports. A new cluster starts at it.
 	MaxClusterVersion = ClusterVersion4
+	// MinRollingVersion is the lowest version whose cluster is upgraded one node at a time. See package migrate.
+	MinRollingVersion = ClusterVersion3
 )
 
 // DecodeClusterVersion converts the cluster version field of a message, which v0.1.0 leaves at zero.
 func DecodeClusterVersion(field uint32) ClusterVersion {
 	return max(ClusterVersion(field), ClusterVersion1)
+}
+
+// GetRequiredSupport returns the version that a node must support to run beside this program in a cluster at v.
+func (v ClusterVersion) GetRequiredSupport() ClusterVersion {
+	if v < MinRollingVersion {
+		return MaxClusterVersion
+	}
+	return v
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // mixedCluster has three nodes and one log. The first nodes run a released version.
@@ -67,7 +66,7 @@ func (c *mixedCluster) appendRecord() {
 }
 
 func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
-	releasedBinary := buildCommit(t, firstReleaseCommit)
+	releasedBinary := buildCommit(t, formerCommit)
 	for releasedCount := 1; releasedCount <= 2; releasedCount++ {
 		c := startMixedCluster(t, releasedBinary, releasedCount)
 		for index, lagging := range c.Nodes {
@@ -87,7 +86,7 @@ func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
 }
 
 func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T) {
-	c := startMixedCluster(t, buildCommit(t, firstReleaseCommit), 1)
+	c := startMixedCluster(t, buildCommit(t, formerCommit), 1)
 	time.Sleep(15 * time.Second) // A checkpoint covers the record, whose key is then read at each start.
 	for _, node := range c.Nodes {
 		node.Kill()
@@ -108,7 +107,7 @@ func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T
 }
 
 func TestForcedDeletionThroughAReleasedNodeLeavesAnArchive(t *testing.T) {
-	c := startMixedCluster(t, buildCommit(t, secondReleaseCommit), 1)
+	c := startMixedCluster(t, buildCommit(t, formerCommit), 1)
 	released, upgraded := c.Nodes[0], c.Nodes[1]
 	runner := newRepositoryRunner(t, ".", "WEIR_CA_CERT="+c.AuthorityPath, "WEIR_TOKEN_FILE="+c.TokenPath, "WEIR_TOKEN=")
 	runThrough := func(node *devcluster.Node, arguments ...string) string {
@@ -127,7 +126,5 @@ func TestForcedDeletionThroughAReleasedNodeLeavesAnArchive(t *testing.T) {
 	runThrough(upgraded, "log", "delete", "refunds", "--force", "--yes")
 	archives := runThrough(released, "archive", "list")
 	require.Regexp(t, released.Name+" +refunds +forced-deletion", archives)
-	knownbug.ExpectFailure(t, "older-nodes", func(t require.TestingT) {
-		require.Regexp(t, released.Name+" +payments +forced-deletion", archives)
-	})
+	require.Regexp(t, released.Name+" +payments +forced-deletion", archives)
 }

@@ -32,8 +32,8 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-// firstReleaseCommit is v0.1.0, and secondReleaseCommit is v0.2.0, the first with a Kafka listener.
-const firstReleaseCommit, secondReleaseCommit = "2779beb", "73651c4"
+// formerCommit is v0.3.0, the release from which a cluster is upgraded one node at a time.
+const formerCommit = "ffa0747"
 
 var (
 	upgradeLogs = flag.String("upgrade-logs", "100", "number of logs during the rolling upgrade")
@@ -128,17 +128,10 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 }
 
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
-	for _, commit := range []string{firstReleaseCommit, secondReleaseCommit} {
-		t.Run(commit, func(t *testing.T) { checkRollingUpgrade(t, commit) })
-	}
-}
-
-func checkRollingUpgrade(t *testing.T, commit string) {
 	const loadDuration = 45 * time.Second
-	releasedBinary := buildCommit(t, commit)
-	hasKafka := commit != firstReleaseCommit
+	releasedBinary := buildCommit(t, formerCommit)
 	cluster, environment := startClusterOf(t,
-		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: hasKafka})
+		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: true})
 	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 	require.NoError(t, err)
 	defer operator.Close()
@@ -159,10 +152,7 @@ func checkRollingUpgrade(t *testing.T, commit string) {
 	var publishers sync.WaitGroup
 	defer publishers.Wait()
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
-	requireExactDelivery := func() {}
-	if hasKafka {
-		requireExactDelivery = startKafkaLoad(t, cluster, loadDuration)
-	}
+	requireExactDelivery := startKafkaLoad(t, cluster, loadDuration)
 	for _, node := range cluster.Nodes {
 		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
 		// also serves unary calls, which are not retried, while no node stops.

@@ -116,8 +116,8 @@ func FuzzDecode(f *testing.F) {
 	delta := &Delta{DeleteLogs: []ids.LogID{1, 2}}
 	f.Add(byte(formatVersion), newTestState().Encode()[headerBytes:])
 	f.Add(byte(formatVersion), encodeMessage(delta.toMessage())[headerBytes:])
-	f.Add(byte(firstFormatVersion), encodeStateFields(newTestState()))
-	f.Add(byte(firstFormatVersion), encodeFields(func(c *coder) { codeDelta(c, delta) }))
+	f.Add(byte(firstFormatVersion), decodeHex(f, format1State))
+	f.Add(byte(firstFormatVersion), decodeHex(f, format1Delta))
 	f.Fuzz(func(t *testing.T, version byte, body []byte) {
 		_, _ = DecodeDelta(body)
 		// A valid header lets the input reach the code behind the checksum.

@@ -2,7 +2,7 @@ package catalog
 
 import catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 
-// EncodeChanges returns the disk form of the encoded deltas that lead from base to s. It needs cluster version 2.
+// EncodeChanges returns the disk form of the encoded deltas that lead from base to s.
 func (s *State) EncodeChanges(base Position, deltas [][]byte) []byte {
 	return encodeMessage(&catalogv1.Changes{
 		ClusterId: s.ClusterID, ClusterVersion: uint32(s.ClusterVersion()),

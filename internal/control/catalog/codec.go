@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"google.golang.org/protobuf/proto"
-
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -16,7 +14,7 @@ import (
 // covers the version, so that a damaged version counts as corruption.
 const (
 	formatVersion = 2
-	// firstFormatVersion is written at cluster version 1.
+	// firstFormatVersion is only decoded. The catalog's log keeps the deltas of cluster version 1 until it is trimmed.
 	firstFormatVersion = 1
 	checksumBytes      = 4
 	headerBytes        = checksumBytes + 1
@@ -30,22 +28,8 @@ var (
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
-// Encode returns the delta's disk and wire form for a catalog at clusterVersion. It returns ErrPrecondition if the
-// delta sets a field that the format of clusterVersion lacks.
-func (d *Delta) Encode(clusterVersion ids.ClusterVersion) ([]byte, error) {
-	if max(clusterVersion, d.ClusterVersion) >= ids.ClusterVersion2 {
-		return encodeMessage(d.toMessage()), nil
-	}
-	encoded := addHeader(firstFormatVersion, encodeFields(func(c *coder) { codeDelta(c, d) }))
-	decoded, err := DecodeDelta(encoded)
-	if err != nil {
-		return nil, err
-	}
-	if !proto.Equal(decoded.toMessage(), d.toMessage()) {
-		return nil, newClusterVersionError("this change", ids.ClusterVersion2)
-	}
-	return encoded, nil
-}
+// Encode returns the delta's disk and wire form.
+func (d *Delta) Encode() []byte { return encodeMessage(d.toMessage()) }
 
 // DecodeDelta is the inverse of Delta.Encode.
 func DecodeDelta(data []byte) (*Delta, error) {
@@ -54,7 +38,7 @@ func DecodeDelta(data []byte) (*Delta, error) {
 		return nil, err
 	}
 	if version == firstFormatVersion {
-		return decodeDeltaFields(body)
+		return decodeFormat1Delta(body)
 	}
 	message := &catalogv1.Delta{}
 	if err := decodeMessage(body, message); err != nil {
@@ -63,12 +47,9 @@ func DecodeDelta(data []byte) (*Delta, error) {
 	return parseDelta(message), nil
 }
 
-// Encode returns the state's disk and wire form, in the format of its cluster version.
+// Encode returns the state's disk and wire form.
 func (s *State) Encode() []byte {
-	if s.ClusterVersion() >= ids.ClusterVersion2 {
-		return addHeader(formatVersion, s.appendLogs(appendMessage(nil, s.toMessage())))
-	}
-	return addHeader(firstFormatVersion, encodeStateFields(s))
+	return addHeader(formatVersion, s.appendLogs(appendMessage(nil, s.toMessage())))
 }
 
 // DecodeState is the inverse of State.Encode.
@@ -79,7 +60,7 @@ func DecodeState(data []byte) (*State, error) {
 	}
 	decodeBody := decodeStateMessage
 	if version == firstFormatVersion {
-		decodeBody = decodeStateFields
+		decodeBody = decodeFormat1State
 	}
 	state, err := decodeBody(body)
 	if err != nil {

@@ -92,9 +92,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 		delta = expected.Interface().(Delta)
 	}
 	delta.ClusterVersion = ids.MaxClusterVersion
-	encoded, err := delta.Encode(ids.MaxClusterVersion)
-	require.NoError(t, err)
-	actual, err := DecodeDelta(encoded)
+	actual, err := DecodeDelta(delta.Encode())
 	require.NoError(t, err)
 	// Formatting does not tell a nil slice from an empty one, and prints a nested pointer as an address.
 	require.Equal(t, fmt.Sprintf("%+v", *delta.CatalogRecovery), fmt.Sprintf("%+v", *actual.CatalogRecovery))

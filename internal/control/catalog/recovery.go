@@ -31,7 +31,7 @@ type Recovery struct {
 	// KafkaConsumersStopped is the operator's statement that no Kafka consumer without leader epochs still holds an
 	// offset from before the recovery.
 	KafkaConsumersStopped bool
-	// Nonce tells apart recoveries of the same copy, and orders them by time. It is 0 below cluster version 3.
+	// Nonce tells apart recoveries of the same copy, and orders them by time. It is 0 if cluster version 2 recorded it.
 	Nonce uint64
 	// SettingsChecksum is computeSettingsChecksum for the version Offset. It is 0 for a user log, and without a Nonce.
 	SettingsChecksum uint32
@@ -46,9 +46,6 @@ func (r Recovery) Time() time.Time { return time.UnixMilli(int64(r.Nonce >> nonc
 // GenerateRecoveryNonce returns the Nonce of a recovery that is recorded on s. It is above s.HistoryID, even if the
 // clock is behind.
 func (s *State) GenerateRecoveryNonce() uint64 {
-	if s.ClusterVersion() < ids.ClusterVersion3 {
-		return 0
-	}
 	milliseconds := max(uint64(max(time.Now().UnixMilli(), 0)), s.HistoryID()>>nonceRandomBits+1)
 	return milliseconds<<nonceRandomBits | rand.Uint64N(1<<nonceRandomBits)
 }
@@ -221,10 +218,10 @@ func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 }
 
 // RecoverFromCopy returns the first state of a new history, in which a new replica on host is the catalog's only voter.
-// A host whose disk s lacks gets a new node ID, and replaces the node with its name. s needs cluster version 2.
+// A host whose disk s lacks gets a new node ID, and replaces the node with its name.
 func (s *State) RecoverFromCopy(host Node) *State {
 	recovery := Recovery{Offset: s.Version, Nonce: s.GenerateRecoveryNonce()}
-	delta := Delta{CatalogRecovery: &recovery}
+	delta := Delta{ClusterVersion: s.GetMigratedVersion(), CatalogRecovery: &recovery}
 	// The lost voters may have assigned the node IDs and generations that follow those of s.
 	host.ID = s.NextNodeID + recovery.countSkippedNodeIDs(1)
 	host.State = NodeActive

@@ -2,22 +2,22 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestLaterRecoveryOfACopyAtClusterVersion2Wins(t *testing.T) {
 	copied := newVersion1State(t).Apply(&Delta{ClusterVersion: ids.ClusterVersion2})
 	host := *copied.Nodes()[0]
 	earlier := copied.Apply(&Delta{ClusterVersion: ids.ClusterVersion3}).RecoverFromCopy(host)
+	time.Sleep(2 * time.Millisecond) // A nonce has the time in milliseconds.
 	later := copied.RecoverFromCopy(host)
 	require.NotZero(t, later.HistoryID())
-	knownbug.ExpectFailure(t, "backups-6", func(check require.TestingT) {
-		require.True(check, later.Position().IsAfter(earlier.Position()))
-	})
+	require.True(t, later.Position().IsAfter(earlier.Position()))
+	require.Equal(t, ids.MaxClusterVersion, later.ClusterVersion())
 }
 
 func TestRecoveriesOfOneCopyAssignDifferentIDs(t *testing.T) {

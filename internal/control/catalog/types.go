@@ -79,9 +79,9 @@ type Node struct {
 	PeerAddress string
 	HTTPAddress string
 	State       NodeState
-	// MemoryLimitBytes is the node's --memory-limit. It is 0, for unknown, below cluster version 2.
+	// MemoryLimitBytes is the node's --memory-limit. It is 0, for unknown, until a node of v0.1.0 is upgraded.
 	MemoryLimitBytes int64
-	// KafkaAddress is empty without a Kafka listener, and below cluster version 2.
+	// KafkaAddress is empty without a Kafka listener.
 	KafkaAddress string
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 func newTestCache() *Cache {
@@ -18,8 +17,7 @@ func newTestCache() *Cache {
 
 func encodeTokenDelta(name string) []byte {
 	delta := catalog.Delta{PutTokens: []catalog.Token{{Name: name, Hash: name[:1]}}}
-	encoded, _ := delta.Encode(ids.MaxClusterVersion) // The newest format has every field.
-	return encoded
+	return delta.Encode()
 }
 
 func TestCacheAppliesOverlappingDeltasOnce(t *testing.T) {

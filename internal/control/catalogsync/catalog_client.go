@@ -112,11 +112,7 @@ func (c *Client) ProposeDelta(
 	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
 	defer cancel()
 	delta.Nonce = ids.GenerateHexID(8)
-	// If the cluster version has risen since expectedVersion, the delta is not committed.
-	encoded, err := delta.Encode(c.config.Cache.State().ClusterVersion())
-	if err != nil {
-		return false, err
-	}
+	encoded := delta.Encode()
 	err = c.callCatalogLeader(ctx, AttemptTimeout, func(ctx context.Context, client NodeClient) error {
 		response, err := client.ProposeDelta(ctx, &clusterv1.ProposeDeltaRequest{
 			Recipient: client.NewRecipient(base.HistoryID), ExpectedVersion: base.Version, Delta: encoded,

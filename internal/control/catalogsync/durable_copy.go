@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
@@ -54,11 +53,8 @@ func (d *DurableCopy) Save(state *catalog.State) error {
 	if err := d.Directory.SaveCatalog(encoded); err != nil {
 		return err
 	}
-	// Until then the node can return to v0.1.0, which reads only the whole state.
-	if state.ClusterVersion() >= ids.ClusterVersion2 {
-		d.base = state.Position()
-		d.baseBytes = int64(len(encoded))
-	}
+	d.base = state.Position()
+	d.baseBytes = int64(len(encoded))
 	return nil
 }
 

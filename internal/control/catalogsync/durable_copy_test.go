@@ -29,8 +29,7 @@ func createLogs(t *testing.T, cache *Cache, count ids.LogID) *catalog.State {
 	for id := state.NextLogID; id < state.NextLogID+count; id++ {
 		delta.PutLogs = append(delta.PutLogs, catalog.NewLog(id, fmt.Sprint("log-", id), []ids.NodeID{1}))
 	}
-	encoded, err := delta.Encode(state.ClusterVersion())
-	require.NoError(t, err)
+	encoded := delta.Encode()
 	require.NoError(t, cache.ApplyDeltas(state.Position(), [][]byte{encoded}))
 	return cache.State()
 }

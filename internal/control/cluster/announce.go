@@ -43,9 +43,8 @@ func (s *session) announceAttributes(ctx context.Context) error {
 	logFailure := rate.Sometimes{Interval: membership.JoinLogInterval}
 	for {
 		if s.catalog.Changed.WaitUntil(ctx, func() bool {
-			state := s.Catalog()
-			recorded := state.Node(self.ID)
-			return recorded != nil && !membership.IsCurrentEntry(state, recorded, &self)
+			recorded := s.Catalog().Node(self.ID)
+			return recorded != nil && !membership.IsCurrentEntry(recorded, &self)
 		}) != nil {
 			return nil
 		}

@@ -63,25 +63,22 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 		if version+uint64(len(deltas)) < result.EndOffset {
 			continue
 		}
-		hasGrown, err := s.recordCatalogRecovery(ctx, s.Catalog())
+		hasGrown, err := s.beginLeadership(ctx, s.Catalog())
 		if err != nil || !hasGrown {
 			return err
 		}
 	}
 }
 
-// appendDelta commits encoded deltas on base, all or none. It is idempotent: if the offset is taken,
-// it reports whether it was taken by an earlier attempt with the same first delta.
-func (s *session) appendDelta(ctx context.Context, base catalog.Position, deltas ...[]byte) (committed bool, err error) {
+// appendDelta commits an encoded delta on base. It is idempotent: if the offset is taken,
+// it reports whether it was taken by an earlier attempt with the same delta.
+func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta []byte) (committed bool, err error) {
 	state := s.Catalog()
 	expectedVersion := base.Version
 	if err := s.checkCatalogReplica(state); err != nil || state.HistoryID() != base.HistoryID {
 		return false, err
 	}
-	var records []*weirv1.Record
-	for _, delta := range deltas {
-		records = append(records, &weirv1.Record{Value: delta})
-	}
+	records := []*weirv1.Record{{Value: delta}}
 	_, err = s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &expectedVersion})
 	if err == nil {
 		return true, nil
@@ -98,7 +95,7 @@ func (s *session) appendDelta(ctx context.Context, base catalog.Position, deltas
 	if len(existing.Records) == 0 {
 		return false, fmt.Errorf("catalog has no delta at offset %d", expectedVersion)
 	}
-	return bytes.Equal(existing.Records[0].Value, deltas[0]), nil
+	return bytes.Equal(existing.Records[0].Value, delta), nil
 }
 
 // trimCatalogLog removes, while this node leads the catalog, the deltas that the durable copy on each of the

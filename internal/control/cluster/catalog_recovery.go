@@ -55,9 +55,6 @@ func (c *Cluster) handleStateLoss(ctx context.Context, reason error) error {
 func (c *Cluster) RecoverCatalogFromCopy() error {
 	c.recoveryMutex.Lock()
 	defer c.recoveryMutex.Unlock()
-	if err := c.Catalog().RequireClusterVersion("a recovery without a replica", ids.ClusterVersion2); err != nil {
-		return err
-	}
 	c.logger.Warn("recovering the catalog from this node's copy", "version", c.Catalog().Version)
 	if c.hasLostCatalog.Swap(false) {
 		if err := c.member.AbandonIdentity(); err != nil {

@@ -47,6 +47,8 @@ type Config struct {
 	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// RepairAfter is how long a node may be unreachable before its replicas are replaced.
 	RepairAfter time.Duration
+	// TrustsVersion1Directory is the argument isTrusted of migrate.ConvertDirectory.
+	TrustsVersion1Directory bool
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger

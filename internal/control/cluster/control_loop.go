@@ -86,12 +86,12 @@ func (s *session) startController(ctx context.Context, state *catalog.State) *ac
 func (s *session) runRound(ctx context.Context, active *activeController, state *catalog.State) time.Duration {
 	reports := controller.Reports{}
 	for id, report := range s.fetchReports(ctx, active, state, burstInterval) {
-		if report != nil {
+		// An older program has no peers, so it counts as unreachable.
+		if ids.ClusterVersion(report.GetMaxClusterVersion()) >= state.ClusterVersion() {
 			reports[id] = report
 			s.metrics.reportBytes.Add(float64(report.SizeVT()))
 		}
 	}
-	s.addUnreportedArchives(ctx, state, reports)
 	var plan controller.Plan
 	s.runPlanning(active, func() { plan = active.PlanRound(time.Since(active.startTime), state, reports) })
 	s.metrics.roundCount.Inc()

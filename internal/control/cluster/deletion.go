@@ -101,12 +101,6 @@ func planDeletion(
 	case !isForced && log.MayHaveQuorumWithout(reachable):
 		return catalog.Delta{}, fmt.Errorf("%w: log %q was not deleted: %s",
 			catalog.ErrPrecondition, log.Name, describeUnconfirmed(state, &log, reachable))
-	case state.ClusterVersion() < ids.ClusterVersion2:
-		// This catalog format has no mark, so the name is free before the confirmation.
-		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}}, nil
-	case isForced && state.ClusterVersion() < ids.ClusterVersion3:
-		// A node of v0.2.0 deletes the replica of a marked log, and reads a tombstone only if the log is absent.
-		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}, PutTombstones: tombstones}, nil
 	}
 	log.Deleting = true
 	return catalog.Delta{PutLogs: []catalog.Log{log}, PutTombstones: tombstones}, nil

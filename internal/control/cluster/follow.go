@@ -64,18 +64,6 @@ func (s *session) followCatalog(ctx context.Context) error {
 	return nil
 }
 
-// confirmCatchUp sets hasCaughtUp. Only cluster version 1 needs it, and a poll is no proof, because any node may answer it.
-func (s *session) confirmCatchUp(ctx context.Context) error {
-	for s.ClusterVersion() < ids.ClusterVersion2 && timer.Wait(ctx, catalogsync.RetryDelay) {
-		if _, err := s.SyncCatalog(ctx); err == nil {
-			s.hasCaughtUp.Store(true)
-			s.catalog.Changed.Broadcast()
-			break
-		}
-	}
-	return nil
-}
-
 func (s *session) pollLeader(ctx context.Context) (err error) {
 	pollCtx, cancel := context.WithTimeout(ctx, 2*catalogsync.CatalogTimeout)
 	defer cancel()

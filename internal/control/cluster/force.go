@@ -127,7 +127,7 @@ func (c *Cluster) ForceSoleVoter(
 ) (err error) {
 	request := &clusterv1.ForceSoleVoterRequest{LogId: uint64(log)}
 	// The other replicas go first, so that an interrupted call cannot let them join the new history. For
-	// the catalog's own log that order is impossible; see recordCatalogRecovery.
+	// the catalog's own log that order is impossible; see findUnrecordedRecovery.
 	if log != ids.CatalogLog {
 		err = c.dropOtherReplicas(ctx, log, recovery, recheck)
 	} else {
@@ -147,11 +147,8 @@ func (c *Cluster) ForceSoleVoter(
 		return err
 	}
 	c.LeaderHint.Store(uint32(recovery.Survivor.Node()))
-	state, err := c.SyncCatalog(ctx)
-	if err != nil || state.ClusterVersion() >= ids.ClusterVersion2 {
-		return err
-	}
-	return c.dropOtherReplicas(ctx, log, recovery, func(*catalog.State) error { return nil })
+	_, err = c.SyncCatalog(ctx)
+	return err
 }
 
 // dropOtherReplicas records recovery in the catalog, and waits until the survivor's node has acted on it.
@@ -178,10 +175,6 @@ func (c *Cluster) dropOtherReplicas(
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
 		recovered := state.Log(log).RecordRecovery(recovery)
-		// Lost nodes keep the cluster version from rising, so a recovery must not depend on it.
-		if state.ClusterVersion() < ids.ClusterVersion2 {
-			recovered.Recoveries = nil
-		}
 		return catalog.Delta{PutLogs: []catalog.Log{recovered}}, nil
 	})
 	if err != nil {
@@ -195,9 +188,6 @@ func (c *Cluster) dropOtherReplicas(
 
 // prepareRecovery leaves the nonce of recovery in the directory of its survivor; see node.RecoveryMark.
 func (c *Cluster) prepareRecovery(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
-	if recovery.Nonce == 0 {
-		return nil
-	}
 	id := recovery.Survivor.Node()
 	_, errs := callClusterService(ctx, c, []ids.NodeID{id}, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.PrepareRecoveryResponse, error) {
@@ -341,14 +331,11 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 func (s *session) padCatalogLog(ctx context.Context, endOffset, version uint64) error {
 	s.logger.Warn("the catalog's log ends before this node's copy; continuing from the copy", "end_offset", endOffset,
 		"version", version)
-	padding, err := (&catalog.Delta{}).Encode(s.ClusterVersion())
-	if err != nil {
-		return err
-	}
+	padding := (&catalog.Delta{}).Encode()
 	records := make([]*weirv1.Record, min(version-endOffset, maxPaddingDeltas))
 	for i := range records {
 		records[i] = &weirv1.Record{Value: padding}
 	}
-	_, err = s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &endOffset})
+	_, err := s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &endOffset})
 	return err
 }

@@ -23,46 +23,38 @@ func (s *session) checkCatalogReplica(state *catalog.State) error {
 	return nil
 }
 
-// recordCatalogRecovery begins a new history if the local replica was forced to be the catalog's only voter and state,
-// which has every committed delta, does not say so. The Raft term is the evidence, so a crash cannot skip this step.
-// It reports whether the catalog's log has grown.
-func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.State) (bool, error) {
+// beginLeadership appends the delta that must precede all others of this leader, if state, which has every committed
+// one, lacks it: the rise of a migrated cluster's version, and the record of a forced recovery. It reports whether the
+// catalog's log has grown.
+func (s *session) beginLeadership(ctx context.Context, state *catalog.State) (bool, error) {
 	if err := s.checkCatalogReplica(state); err != nil {
 		return false, err
 	}
-	term, err := s.node.FindForcedTerm(ctx, ids.CatalogLog)
-	if err != nil || term == 0 || state.ClusterVersion() < ids.ClusterVersion2 {
+	recovery, err := s.findUnrecordedRecovery(ctx, state)
+	delta := catalog.Delta{ClusterVersion: state.GetMigratedVersion(), CatalogRecovery: recovery}
+	if err != nil || delta.IsEmpty() {
 		return false, err
+	}
+	_, err = s.appendDelta(ctx, state.Position(), delta.Encode())
+	return true, err
+}
+
+// findUnrecordedRecovery returns nil unless the local replica was forced to be the catalog's only voter, and state does
+// not say so. The Raft term is the evidence, so a crash cannot skip the record.
+func (s *session) findUnrecordedRecovery(ctx context.Context, state *catalog.State) (*catalog.Recovery, error) {
+	term, err := s.node.FindForcedTerm(ctx, ids.CatalogLog)
+	if err != nil || term == 0 {
+		return nil, err
 	}
 	log := state.Log(ids.CatalogLog)
 	recovery := catalog.Recovery{Offset: state.Version, Survivor: log.ReplicaOn(s.identity.NodeID), Term: term}
 	// A restored replica can reach the term of a recorded recovery once more.
 	replacedID := s.replacedHistoryID.Load()
 	if isRecoveryRecorded(log, recovery) && (replacedID == nil || *replacedID != state.HistoryID()) {
-		return false, nil
+		return nil, nil
 	}
 	recovery.Nonce = state.GenerateRecoveryNonce()
-	deltas := []*catalog.Delta{{CatalogRecovery: &recovery}}
-	// Without a nonce, this history loses to each earlier one that has one. The first delta remains as the catalog for
-	// former nodes of cluster version 2; see findPreUpgradeState.
-	if recovery.Nonce == 0 && s.isSupportedByAll(ctx, state, ids.ClusterVersion3) {
-		deltas = append(deltas, &catalog.Delta{ClusterVersion: ids.ClusterVersion3})
-		repeated := recovery
-		repeated.Nonce = state.Apply(deltas...).GenerateRecoveryNonce()
-		deltas = append(deltas, &catalog.Delta{CatalogRecovery: &repeated})
-	}
-	if ctx.Err() != nil {
-		return false, ctx.Err() // A node may have had no time to answer.
-	}
-	encoded := make([][]byte, len(deltas))
-	for index, delta := range deltas {
-		encoded[index], err = delta.Encode(state.ClusterVersion())
-		if err != nil {
-			return false, err
-		}
-	}
-	_, err = s.appendDelta(ctx, state.Position(), encoded...)
-	return true, err
+	return &recovery, nil
 }
 
 // isRecoveryRecorded reports whether log, the catalog's own, explains why recovery.Survivor is the only voter in the
@@ -80,13 +72,6 @@ func isRecoveryRecorded(log *catalog.Log, recovery catalog.Recovery) bool {
 		}
 	}
 	return false
-}
-
-// isSupportedByAll reports whether every node of state that can still run answers now and supports version.
-func (s *session) isSupportedByAll(ctx context.Context, state *catalog.State, version ids.ClusterVersion) bool {
-	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeReplaced })
-	identities := s.identifyNodes(ctx, nodes, catalogsync.AttemptTimeout)
-	return !slices.ContainsFunc(nodes, func(id ids.NodeID) bool { return identities[id].GetMaxClusterVersion() < uint32(version) })
 }
 
 // exchangeCatalogs makes this node and the one of client, which follows the history otherID, both follow the later one.

@@ -23,7 +23,7 @@ const peerPortInterval = time.Second
 func (s *session) followPeerPorts(ctx context.Context) error {
 	for turn := int(s.identity.NodeID); timer.Wait(ctx, peerPortInterval); turn++ {
 		state, isFollowing := s.Catalog(), s.canRelay()
-		if state.ClusterVersion() < ids.ClusterVersion3 || (isFollowing && !s.leadsCatalog()) {
+		if isFollowing && !s.leadsCatalog() {
 			continue
 		}
 		peers := slices.Sorted(maps.Keys(state.ListPeers(s.identity.NodeID)))

@@ -17,15 +17,13 @@ import (
 func TestOlderProgramGetsACatalogThatShowsItsRemoval(t *testing.T) {
 	const removedID = 2
 	initial := (&catalog.State{ClusterID: "cluster"}).Apply(&catalog.Delta{
-		ClusterVersion: ids.ClusterVersion2,
+		ClusterVersion: ids.ClusterVersion3,
 		PutNodes:       []catalog.Node{{ID: 1, Name: "n1"}, {ID: removedID, Name: "n2"}},
 		PutLogs:        []catalog.Log{catalog.NewLog(ids.CatalogLog, catalog.CatalogLogName, []ids.NodeID{1})},
 	})
 	var deltas [][]byte
-	for _, delta := range []catalog.Delta{{DeleteNodes: []ids.NodeID{removedID}}, {ClusterVersion: ids.ClusterVersion3}} {
-		encoded, err := delta.Encode(ids.ClusterVersion2)
-		require.NoError(t, err)
-		deltas = append(deltas, encoded)
+	for _, delta := range []catalog.Delta{{DeleteNodes: []ids.NodeID{removedID}}, {ClusterVersion: ids.ClusterVersion4}} {
+		deltas = append(deltas, delta.Encode())
 	}
 	fileSystem := vfs.NewMemFS()
 	openCluster := func(fileSystem vfs.FS) *Cluster {
@@ -44,7 +42,7 @@ func TestOlderProgramGetsACatalogThatShowsItsRemoval(t *testing.T) {
 	saved, err := restarted.durableCopy.Load()
 	require.NoError(t, err)
 	restarted.catalog.InstallState(saved)
-	for field, expected := range map[uint32]ids.ClusterVersion{0: ids.ClusterVersion2, 3: ids.ClusterVersion3} {
+	for field, expected := range map[uint32]ids.ClusterVersion{3: ids.ClusterVersion3, 4: ids.ClusterVersion4} {
 		response, err := (&service{cluster: restarted}).FetchCatalog(t.Context(), &clusterv1.FetchCatalogRequest{
 			Recipient: &clusterv1.Recipient{ClusterId: "cluster"}, Version: initial.Version, MaxClusterVersion: field,
 		})

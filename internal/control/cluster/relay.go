@@ -34,7 +34,7 @@ type callBatch struct {
 // controller calls an unreachable node itself: only its own failure may start a repair.
 func divideCalls(state *catalog.State, calls controllerCalls, isUnreachable func(ids.NodeID) bool) []callBatch {
 	nodes := state.NodeIDs()
-	hasRelays := len(nodes) > relayFanout && state.ClusterVersion() >= ids.ClusterVersion2
+	hasRelays := len(nodes) > relayFanout
 	var batches []callBatch
 	for members := range slices.Chunk(nodes, relayFanout) {
 		direct := callBatch{calls: controllerCalls{}}

@@ -229,7 +229,7 @@ func (v *service) ReconcileLeaders(
 	}
 	historyID := s.Catalog().HistoryID()
 	if request.Recipient.GetCatalogHistoryId() != historyID {
-		return &clusterv1.ReconcileLeadersResponse{CatalogHistoryId: historyID}, nil
+		return &clusterv1.ReconcileLeadersResponse{CatalogHistoryId: historyID, MaxClusterVersion: uint32(ids.MaxClusterVersion)}, nil
 	}
 	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version})
 	response.CatalogHistoryId = historyID

@@ -49,8 +49,6 @@ type session struct {
 	replacedHistoryID atomic.Pointer[uint64]
 	// supersededStatuses has the last statuses with a SupersedingLeader, or is nil.
 	supersededStatuses atomic.Pointer[map[ids.LogID]node.ReplicaStatus]
-	// hasCaughtUp means that the cache has had every change from before the session.
-	hasCaughtUp atomic.Bool
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
 	catalogChecks catalogChecks
@@ -66,6 +64,9 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 	var dataLoss *transport.DataLossError
 	for {
 		if err := c.member.WaitForMembership(ctx); err != nil {
+			return err
+		}
+		if err := c.migrateDirectory(ctx); err != nil {
 			return err
 		}
 		err := c.runSession(ctx, dataLoss)
@@ -123,7 +124,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp, s.saveDryRuns, s.checkOwnPort,
+		s.watchOlderMembers, s.verifyLastReplicas, s.followPeerPorts, s.saveDryRuns, s.checkOwnPort,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
@@ -248,7 +249,6 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		CheckReplacement:  s.checkReplacement,
 		IsNameReused:      s.isNameReused,
 		IsArchivePending:  &s.isArchivePending,
-		HasCaughtUp:       s.hasCaughtUp.Load,
 		IsOutdated:        s.isOutdated,
 		IsUnconfirmed:     s.isUnconfirmed,
 		IsNewReplica:      s.isNewReplica,

@@ -11,7 +11,7 @@ func (r *round) planClusterVersion(reports Reports) {
 	supported := ids.MaxClusterVersion
 	for _, node := range r.nodes {
 		if node.State != catalog.NodeReplaced {
-			supported = min(supported, ids.DecodeClusterVersion(reports[node.ID].GetMaxClusterVersion()))
+			supported = min(supported, ids.ClusterVersion(reports[node.ID].GetMaxClusterVersion()))
 		}
 	}
 	if supported > r.state.ClusterVersion() {

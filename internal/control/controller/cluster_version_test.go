@@ -13,6 +13,7 @@ import (
 
 func TestClusterVersionRisesWhenAllNodesSupportItInOneRound(t *testing.T) {
 	state := (&catalog.State{}).Apply(&catalog.Delta{
+		ClusterVersion: ids.ClusterVersion3,
 		PutNodes: []catalog.Node{
 			{ID: 1, Name: "n1", State: catalog.NodeActive},
 			{ID: 2, Name: "n2", State: catalog.NodeReplaced},
@@ -21,8 +22,8 @@ func TestClusterVersionRisesWhenAllNodesSupportItInOneRound(t *testing.T) {
 		},
 		PutLogs: []catalog.Log{catalog.NewLog(ids.CatalogLog, catalog.CatalogLogName, []ids.NodeID{1, 2, 3})},
 	})
-	released := &clusterv1.ReconcileLeadersResponse{}
-	upgraded := &clusterv1.ReconcileLeadersResponse{MaxClusterVersion: uint32(ids.ClusterVersion2)}
+	released := &clusterv1.ReconcileLeadersResponse{MaxClusterVersion: uint32(ids.ClusterVersion3)}
+	upgraded := &clusterv1.ReconcileLeadersResponse{MaxClusterVersion: uint32(ids.ClusterVersion4)}
 	controller := New(time.Minute)
 	for _, reports := range []Reports{
 		{1: upgraded, 3: released, 4: upgraded},
@@ -34,6 +35,6 @@ func TestClusterVersionRisesWhenAllNodesSupportItInOneRound(t *testing.T) {
 
 	reports := Reports{1: upgraded, 3: upgraded, 4: upgraded}
 	delta := controller.PlanRound(0, state, reports).Delta
-	require.Equal(t, ids.ClusterVersion2, delta.ClusterVersion)
+	require.Equal(t, ids.ClusterVersion4, delta.ClusterVersion)
 	require.Zero(t, controller.PlanRound(0, state.Apply(&delta), reports).Delta.ClusterVersion)
 }

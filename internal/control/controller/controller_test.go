@@ -173,20 +173,6 @@ func TestNewControllerKeepsAnUnreachableNodeWithArchives(t *testing.T) {
 	require.Nil(t, m.state.Node(1))
 }
 
-func TestUnreachableNodeThatCannotReportArchivesIsKept(t *testing.T) {
-	m := newModel(t, 4, 1, 1)
-	m.nodeWithArchives = 1
-	m.maxClusterVersions = map[ids.NodeID]ids.ClusterVersion{1: ids.ClusterVersion2}
-	m.run(time.Second)
-	m.down[1] = true
-	m.setNodeState(1, catalog.NodeDecommissioning)
-	m.run(5 * time.Second)
-	require.Zero(t, m.countReplicas(1))
-	require.NotNil(t, m.state.Node(1))
-	m.run(testRepairAfter)
-	require.Nil(t, m.state.Node(1))
-}
-
 func TestUnreachableNodeThatReportedNoArchivesIsRemovedAtOnce(t *testing.T) {
 	m := newModel(t, 4, 1, 1)
 	m.run(time.Second)

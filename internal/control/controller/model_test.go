@@ -38,8 +38,6 @@ type model struct {
 	// unreachable nodes replicate, but do not answer the controller.
 	unreachable      map[ids.NodeID]bool
 	nodeWithArchives ids.NodeID
-	// maxClusterVersions is reported by each node. A node with ids.ClusterVersion2 runs v0.2.0, which omits HasArchives.
-	maxClusterVersions map[ids.NodeID]ids.ClusterVersion
 	// pauseCounts is reported for every replica on a node.
 	pauseCounts map[ids.NodeID]uint32
 	// hidesSlowness makes slow nodes report that they are healthy.
@@ -106,8 +104,7 @@ func (m *model) run(duration time.Duration) {
 		for _, id := range m.state.NodeIDs() {
 			if !m.down[id] && !m.unreachable[id] {
 				reports[id] = &clusterv1.ReconcileLeadersResponse{
-					Healthy: !m.slow[id] || m.hidesSlowness, MaxClusterVersion: uint32(m.maxClusterVersions[id]),
-					HasArchives: id == m.nodeWithArchives && m.maxClusterVersions[id] != ids.ClusterVersion2,
+					Healthy: !m.slow[id] || m.hidesSlowness, HasArchives: id == m.nodeWithArchives,
 				}
 			}
 		}

@@ -92,7 +92,7 @@ func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit i
 	moved := log.StartMove(target)
 	if log.ID == ids.CatalogLog {
 		moved.ReplicaCount = len(target)
-		if len(target) == 1 && p.state.ClusterVersion() >= ids.ClusterVersion3 {
+		if len(target) == 1 {
 			moved.ShrinkTerm = log.report.GetTerm()
 		}
 	}

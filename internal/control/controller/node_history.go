@@ -120,12 +120,6 @@ func (r *round) adoptPeerContacts(reports Reports) {
 	}
 }
 
-// OmitsArchives reports whether report is from v0.2.0, which has archives and never sets HasArchives. The caller of
-// PlanRound must set that field for a decommissioning node.
-func OmitsArchives(report *clusterv1.ReconcileLeadersResponse) bool {
-	return ids.ClusterVersion(report.MaxClusterVersion) == ids.ClusterVersion2
-}
-
 func (r *round) recordNodes(reports Reports) {
 	unhealthyCount := 0
 	for _, report := range reports {
@@ -149,7 +143,7 @@ func (r *round) recordNodes(reports Reports) {
 		isDead := r.now-node.unreachableSince >= r.repairAfter
 		node.isLost = node.IsLeaving() || isDead
 		if report != nil && (report.HasArchives || !report.ArchivesOutdated) {
-			node.hasNoArchives = !report.HasArchives && (!OmitsArchives(report) || node.State == catalog.NodeDecommissioning)
+			node.hasNoArchives = !report.HasArchives
 			node.archivesReportedAt = r.now
 		}
 		node.incomingCount = 0

@@ -137,10 +137,6 @@ func findPredecessor(state *catalog.State, joiner *catalog.Node) *catalog.Node {
 
 // planJoin returns the entries to put. A new disk with the name of another node replaces that node.
 func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
-	if state.ClusterVersion() < ids.ClusterVersion2 {
-		joiner.MemoryLimitBytes = 0
-		joiner.KafkaAddress = ""
-	}
 	predecessor := findPredecessor(state, &joiner)
 	switch {
 	case predecessor == nil && joiner.ID != 0:
@@ -153,7 +149,7 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 		replaced := *predecessor
 		replaced.State, joiner.ID, joiner.State = catalog.NodeReplaced, state.NextNodeID, predecessor.State
 		return []catalog.Node{replaced, joiner}
-	case IsCurrentEntry(state, predecessor, &joiner):
+	case IsCurrentEntry(predecessor, &joiner):
 		return nil
 	}
 	joiner.ID = predecessor.ID
@@ -176,12 +172,10 @@ func (m *Member) CheckAbsent(ctx context.Context, recorded *catalog.Node, joiner
 	return ctx.Err()
 }
 
-// IsCurrentEntry reports whether recorded has all that the format of state can store about actual.
-func IsCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
-	hasSameVersion2Fields := recorded.MemoryLimitBytes == actual.MemoryLimitBytes &&
+// IsCurrentEntry reports whether recorded has all that a join would store about actual.
+func IsCurrentEntry(recorded, actual *catalog.Node) bool {
+	return HasSameAttributes(recorded, actual) && recorded.MemoryLimitBytes == actual.MemoryLimitBytes &&
 		recorded.KafkaAddress == actual.KafkaAddress
-	return HasSameAttributes(recorded, actual) &&
-		(hasSameVersion2Fields || state.ClusterVersion() < ids.ClusterVersion2)
 }
 
 // HasSameAttributes compares the zones and addresses of a and b.

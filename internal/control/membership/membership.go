@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/migrate"
 )
 
 const (
@@ -122,7 +123,7 @@ func (m *Member) WaitForMembership(ctx context.Context) error {
 				return m.completeJoin(state, ids.NodeID(response.NodeId))
 			}
 		}
-		if status.Code(err) == codes.AlreadyExists {
+		if errors.Is(err, migrate.ErrOlderRelease) || status.Code(err) == codes.AlreadyExists {
 			return fmt.Errorf("join refused: %s", status.Convert(err).Message())
 		}
 		logWaiting.Do(func() { m.logJoinFailure(ctx, err) })
@@ -172,12 +173,28 @@ func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, erro
 			return nil, err
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-		response, err := clusterv1.NewClusterServiceClient(connection).Join(attemptCtx, request)
+		response, err := m.sendJoin(attemptCtx, clusterv1.NewClusterServiceClient(connection), request)
 		cancel()
-		if err == nil || status.Code(err) == codes.AlreadyExists {
+		if err == nil || errors.Is(err, migrate.ErrOlderRelease) || status.Code(err) == codes.AlreadyExists {
 			return response, err
 		}
 		lastErr = fmt.Errorf("%s: %s", address, status.Convert(err).Message())
 	}
 	return nil, lastErr
+}
+
+// sendJoin keeps a cluster of an older release from recording a node that could not run in it.
+func (m *Member) sendJoin(
+	ctx context.Context, client clusterv1.ClusterServiceClient, request *clusterv1.JoinRequest,
+) (*clusterv1.JoinResponse, error) {
+	if !m.config.IsServing() {
+		target, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
+		if err == nil {
+			err = migrate.CheckJoinTarget(target)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return client.Join(ctx, request)
 }

@@ -25,7 +25,7 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 	for log, replica := range r.Node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
 		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
-			origin = r.inferForcedRemoval(r.saved.Log(log), state, replica)
+			origin = inferForcedRemoval(r.saved.Log(log), state, replica)
 		}
 		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
@@ -100,20 +100,15 @@ func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID
 	return nil
 }
 
-// inferForcedRemoval replaces findForcedRemoval at cluster version 1, which records no forced operation. A deletion that
-// the node learns of while it catches up may have been forced because the node was down. former may be nil.
-func (r *reconciler) inferForcedRemoval(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
-	if former != nil && (!r.hasSeenMissedChanges || r.archiveErrors[former.ID] != nil) && state.IsLogDeleted(former.ID) {
-		return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
-	}
-	return inferRecovery(former, state, replica)
-}
-
-// inferRecovery tells a recovery from a move: it removes all voters of former but one without retiring them first.
-// former may be nil.
-func inferRecovery(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
-	if former == nil || state.IsLogDeleted(former.ID) || !state.IsReplicaRemoved(former.ID, replica) {
+// inferForcedRemoval covers the changes that a directory missed at cluster version 1, which recorded no forced operation.
+// A deletion may have been forced because the node was down. A recovery, unlike a move, removes all voters of former
+// but one without retiring them first. former may be nil.
+func inferForcedRemoval(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
+	if former == nil || !state.IsReplicaRemoved(former.ID, replica) {
 		return nil
+	}
+	if state.IsLogDeleted(former.ID) {
+		return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
 	}
 	remaining := slices.DeleteFunc(slices.Clone(former.Voters), func(voter ids.ReplicaID) bool {
 		return state.IsReplicaRemoved(former.ID, voter)

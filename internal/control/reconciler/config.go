@@ -39,8 +39,6 @@ type Config struct {
 	// OnReconciled takes each durable catalog that the node's replicas reflect. Their settings are the result of
 	// saved.SelectSettings with newest.
 	OnReconciled func(saved, newest *catalog.State)
-	// HasCaughtUp reports whether Cache has the changes from the time in which the node was down.
-	HasCaughtUp func() bool
 	// IsUnconfirmed reports whether state may be a restored copy, like the directory.
 	IsUnconfirmed func(state *catalog.State) bool
 }

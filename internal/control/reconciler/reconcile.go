@@ -52,8 +52,6 @@ type reconciler struct {
 	keptGenerations map[ids.LogID]uint32
 	// initial is the durable copy at the start of Run, or nil.
 	initial *catalog.State
-	// hasSeenMissedChanges means that archiveReplicas has had a state for which HasCaughtUp held.
-	hasSeenMissedChanges bool
 	// isMoveDeferred means that the last archiveReplicas has not decided on the moved replicas, so none may be deleted.
 	isMoveDeferred bool
 }
@@ -81,10 +79,8 @@ func Run(ctx context.Context, config Config) error {
 	r.FetchStartCatalog(ctx)
 	for {
 		changed := r.Cache.Changed.Next()
-		hasCaughtUp := r.HasCaughtUp()
 		state := r.Cache.State()
 		r.archiveReplicas(ctx, state)
-		r.hasSeenMissedChanges = hasCaughtUp
 		if err := r.checkMembership(state); err != nil && len(r.archiveErrors) == 0 {
 			return err
 		}

@@ -79,6 +79,8 @@ type Config struct {
 	ClusterID string
 	// Node is the ID of this node.
 	Node ids.NodeID
+	// RefusesOlderPrograms, if not nil, reports whether a new connection needs protocolVersion. It must not block.
+	RefusesOlderPrograms func() bool
 	// Listener accepts plain TCP connections from peers. The transport closes it.
 	Listener net.Listener
 	// Network dials the peers. The default is socket.OS.

@@ -36,11 +36,18 @@ func (c *connection) readHello() (hello, error) {
 	return decodeHello(body)
 }
 
+func (t *Transport) getMinProtocolVersion() uint16 {
+	if t.config.RefusesOlderPrograms != nil && t.config.RefusesOlderPrograms() {
+		return protocolVersion
+	}
+	return firstProtocolVersion
+}
+
 func (t *Transport) newHello(to ids.NodeID, lane Lane) hello {
 	p := t.findPeer(to)
 	return hello{
 		helloHeader: helloHeader{
-			Magic: [4]byte([]byte(helloMagic)), Version: protocolVersion, Lane: lane,
+			Magic: [4]byte([]byte(helloMagic)), Version: t.getMinProtocolVersion(), Lane: lane,
 			Configured: p != nil && p.configured.Load(), From: t.config.Node, To: to,
 			BootEpoch: t.bootEpoch, StartPosition: t.startPosition, Witness: t.witnesses.find(to),
 		},
@@ -52,7 +59,10 @@ func (t *Transport) newHello(to ids.NodeID, lane Lane) hello {
 // checkHello judges the hello of the other end, and stops the transport if it proves a local data loss.
 func (t *Transport) checkHello(h hello) (verdict, error) {
 	switch {
-	case h.Version != protocolVersion:
+	case h.Version < t.getMinProtocolVersion():
+		return verdictWrongVersion, fmt.Errorf("%w: peer has protocol version=%d, expected %d; it may run an older release",
+			errRejected, h.Version, t.getMinProtocolVersion())
+	case h.Version > protocolVersion:
 		return verdictWrongVersion, fmt.Errorf("%w: peer has protocol version=%d, expected %d",
 			errRejected, h.Version, protocolVersion)
 	case h.clusterID != t.config.ClusterID:
@@ -99,7 +109,7 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connecti
 	c.isShared = isSharingOffered(lane, t.config.Node, p.id) && t.connections.isOpenBothWays(p.id)
 	err = t.connections.register(c, route{peer: p.id, sends: true, receives: lane == laneSnapshot || c.isShared})
 	if err == nil {
-		err = t.exchangeHellos(c, p.id, lane)
+		err = t.exchangeHellos(c, p, lane)
 	}
 	if err != nil {
 		t.connections.release(c)
@@ -109,11 +119,15 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connecti
 }
 
 // exchangeHellos runs the dialer's half of the handshake.
-func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) error {
+func (t *Transport) exchangeHellos(c *connection, p *peer, lane Lane) error {
 	if err := c.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	request := t.newHello(to, lane)
+	request := t.newHello(p.id, lane)
+	// This node may not have learned of the cluster version yet.
+	if p.requiresNewProtocol.Load() {
+		request.Version = protocolVersion
+	}
 	request.IsShared = c.isShared
 	if err := c.writeHello(request); err != nil {
 		return err
@@ -122,10 +136,11 @@ func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) erro
 	if err != nil {
 		return err
 	}
+	p.requiresNewProtocol.Store(reply.Version == protocolVersion)
 	if _, err := t.checkHello(reply); err != nil {
 		return err
 	}
-	if reply.From != to || reply.Verdict != verdictAccepted {
+	if reply.From != p.id || reply.Verdict != verdictAccepted {
 		return fmt.Errorf("%w: node=%d answered with verdict=%d", errRejected, reply.From, reply.Verdict)
 	}
 	c.peerBootEpoch = reply.BootEpoch
@@ -155,6 +170,7 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 	request.address = resolveWildcard(request.address, c.RemoteAddr())
 	var p *peer
 	reply := t.newHello(request.From, request.Lane)
+	reply.Version = max(reply.Version, min(request.Version, protocolVersion))
 	reply.IsShared = c.isShared
 	reply.Verdict, err = t.checkHello(request)
 	if err == nil {

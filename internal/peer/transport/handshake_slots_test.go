@@ -20,7 +20,7 @@ func TestSilentConnectionsDoNotDelayAPeerBeyondItsTimeout(t *testing.T) {
 		dialRaw(t, b)
 	}
 	c := dialRaw(t, b)
-	require.NoError(t, a.exchangeHellos(c, b.id, LaneControl))
+	require.NoError(t, a.exchangeHellos(c, &peer{id: b.id}, LaneControl))
 }
 
 func TestHandshakesOfTheHostWithTheMostAreEvicted(t *testing.T) {

@@ -31,7 +31,7 @@ func TestHandshakeVerdicts(t *testing.T) {
 	b.setPeerNodes(a)
 	for expected, change := range map[verdict]func(*hello){
 		verdictAccepted:     func(*hello) {},
-		verdictWrongVersion: func(h *hello) { h.Version++ },
+		verdictWrongVersion: func(h *hello) { h.Version = protocolVersion + 1 },
 		verdictWrongCluster: func(h *hello) { h.clusterID = "other" },
 		verdictWrongNode:    func(h *hello) { h.To = 9 },
 		verdictUnknownPeer:  func(h *hello) { h.From = 9 },
@@ -44,6 +44,34 @@ func TestHandshakeVerdicts(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, reply.Verdict)
 	}
+}
+
+func refuseOlderPrograms(_ *testNode, config *Config) {
+	config.RefusesOlderPrograms = func() bool { return true }
+}
+
+func TestOlderProgramIsRefused(t *testing.T) {
+	older := newTestNode(t, 1)
+	b := newTestNode(t, 2, refuseOlderPrograms)
+	b.setPeerNodes(older)
+	request := older.newHello(2, LaneControl)
+	require.EqualValues(t, firstProtocolVersion, request.Version)
+	c := dialRaw(t, b)
+	require.NoError(t, c.writeHello(request))
+	reply, err := c.readHello()
+	require.NoError(t, err)
+	require.Equal(t, verdictWrongVersion, reply.Verdict)
+	require.EqualValues(t, protocolVersion, b.newHello(1, LaneControl).Version)
+}
+
+func TestNodeThatMissedTheClusterVersionConnectsBothWays(t *testing.T) {
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2, refuseOlderPrograms)
+	a.setPeerNodes(b)
+	b.setPeerNodes(a)
+	waitUntil(t, "both control lanes are open", func() bool {
+		return a.findPeer(2).inbound[LaneControl].Load() != nil && b.findPeer(1).inbound[LaneControl].Load() != nil
+	})
 }
 
 func TestAnotherNodeAtPeerAddressCountsAsRefusal(t *testing.T) {

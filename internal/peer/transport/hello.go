@@ -9,10 +9,12 @@ import (
 
 const (
 	// protocolVersion covers every frame type and every body, those of other packages included.
-	protocolVersion     = 1
-	helloMagic          = "WEIR"
-	maxHelloStringBytes = 255
-	maxHelloBytes       = 1024
+	protocolVersion = 2
+	// firstProtocolVersion has the same frames. Programs before v0.4.0 know no other; see Config.RefusesOlderPrograms.
+	firstProtocolVersion = 1
+	helloMagic           = "WEIR"
+	maxHelloStringBytes  = 255
+	maxHelloBytes        = 1024
 )
 
 // verdict is the accepting node's answer to a handshake.
@@ -60,14 +62,14 @@ func (h *hello) encode() []byte {
 	return body
 }
 
-// decodeHello parses body. For another protocol version it fills in only Version.
+// decodeHello parses body. For an unknown protocol version it fills in only Version.
 func decodeHello(body []byte) (hello, error) {
 	var h hello
 	if len(body) < len(helloMagic)+2 || string(body[:len(helloMagic)]) != helloMagic {
 		return h, fmt.Errorf("%w: hello does not begin with %q and a version", ErrMalformed, helloMagic)
 	}
 	h.Version = binary.LittleEndian.Uint16(body[len(helloMagic):])
-	if h.Version != protocolVersion {
+	if h.Version < firstProtocolVersion || h.Version > protocolVersion {
 		return h, nil
 	}
 	headerBytes, err := binary.Decode(body, binary.LittleEndian, &h.helloHeader)

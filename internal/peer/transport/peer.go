@@ -20,6 +20,9 @@ type peer struct {
 	configuredAddress, advertisedAddress atomic.Pointer[string]
 	useAdvertised                        atomic.Bool
 
+	// requiresNewProtocol means that the last reply to a hello of this node had protocolVersion.
+	requiresNewProtocol atomic.Bool
+
 	configured atomic.Bool
 	bootEpoch  atomic.Uint64
 	refused    atomic.Bool

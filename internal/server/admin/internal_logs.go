@@ -6,7 +6,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/controller"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // CreateInternalLog creates, if it is absent, a log for which catalog.IsInternalLog holds. It gets as many replicas as
@@ -14,10 +13,6 @@ import (
 func (s *Service) CreateInternalLog(ctx context.Context, name string) error {
 	state, err := s.cluster.SyncCatalog(ctx)
 	if err != nil {
-		return err
-	}
-	// A node of cluster version 1 would let clients write to the log.
-	if err := state.RequireClusterVersion("an internal log", ids.ClusterVersion2); err != nil {
 		return err
 	}
 	replicaCount := uint32(controller.CatalogReplicaCount(state.CountStayingNodes()))

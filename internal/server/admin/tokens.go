@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -53,21 +51,6 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 	return grants, nil
 }
 
-// adaptGrants returns grants in the form that state can store, or an error if that would change their meaning.
-func adaptGrants(state *catalog.State, grants []catalog.Grant) ([]catalog.Grant, error) {
-	err := state.RequireClusterVersion("a grant of only one of the rights read and cursor", ids.ClusterVersion2)
-	if err == nil {
-		return grants, nil
-	}
-	converted := catalog.ConvertToVersion1Grants(grants)
-	for _, grant := range slices.Concat(grants, converted) {
-		if slices.Contains(grants, grant) != slices.Contains(converted, grant) {
-			return nil, err
-		}
-	}
-	return converted, nil
-}
-
 // CreateToken returns a new secret and stores its hash.
 func (s *Service) CreateToken(
 	ctx context.Context, request *weirv1.CreateTokenRequest,
@@ -84,8 +67,7 @@ func (s *Service) CreateToken(
 		if state.TokenByName(token.Name) != nil {
 			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
 		}
-		token.Grants, err = adaptGrants(state, grants)
-		return catalog.Delta{PutTokens: []catalog.Token{token}}, cmp.Or(err, state.CheckGrantCapacity(len(grants)))
+		return catalog.Delta{PutTokens: []catalog.Token{token}}, state.CheckGrantCapacity(len(grants))
 	}); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func startTestNode(t *testing.T, fileSystem vfs.FS) *testNode {
 	n := &testNode{Directory: openTestDirectory(t, fileSystem, filepath.Join(t.TempDir(), "data")), t: t}
 	require.NoError(t, n.CreateIdentity(newTestIdentity()))
 	require.NoError(t, fileSystem.MkdirAll(n.getWALPath("")))
-	require.NoError(t, vfs.WriteFileAtomic(fileSystem, n.getWALPath(walMetadataFileName), []byte("salt")))
+	require.NoError(t, vfs.WriteFileAtomic(fileSystem, n.getWALPath(WALMetadataFileName), []byte("salt")))
 	n.writeWAL()
 	require.False(t, n.start())
 	return n
@@ -177,40 +177,6 @@ func TestEvidenceOutlastsWritesAndAJoin(t *testing.T) {
 		require.NoError(t, err)
 		require.Error(t, check.Evidence)
 		n.writeWAL()
-	}
-}
-
-func (n *testNode) saveStampOfVersion1() {
-	info, err := vfs.OS.Stat(n.JoinPath(IdentityFileName))
-	require.NoError(n.t, err)
-	stamp := fmt.Appendf(nil, "v1 inode=%d ctime=%d\n", info.Inode, info.ChangeTimeNanos)
-	require.NoError(n.t, n.replaceFile(stampFileName, stamp))
-}
-
-// v0.1.0 changes only its WAL when it stops or starts.
-func TestChmodAfterACleanStopOfVersion1IsNoRestore(t *testing.T) {
-	isSuspectAfter := func(script string) bool {
-		n := startTestNode(t, vfs.OS)
-		n.saveStampOfVersion1()
-		n.runScript("cp -a data backup")
-		n.writeWAL()
-		n.runScript(script)
-		return n.start()
-	}
-	require.True(t, isSuspectAfter("cp -a backup/. data"))
-	isSuspect := isSuspectAfter("chmod -R g+rw data")
-	knownbug.ExpectFailure(t, "upgrades-3", func(t require.TestingT) { require.False(t, isSuspect) })
-}
-
-func TestStampOfVersion1IsAcceptedUnlessTheWALWasRestored(t *testing.T) {
-	for script, expected := range map[string]bool{
-		"cp -a data backup": false, "touch -t 200001010000 data/node-disk/wal/segment": true,
-	} {
-		n := startTestNode(t, vfs.OS)
-		n.runScript("chmod -R g+rw data")
-		n.saveStampOfVersion1()
-		n.runScript(script)
-		require.Equal(t, expected, n.start(), script)
 	}
 }
 

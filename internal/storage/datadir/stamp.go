@@ -11,13 +11,13 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-// stampFormatVersion 1 has one line, for identity.json. Version 2 adds lines for the stamp and the WAL's files.
+// A stamp has a line for itself, for identity.json and for each file of the WAL. Package migrate converts version 1.
 const stampFormatVersion = 2
 
 // The names that package node and package wal use in a node's subdirectory.
 const (
 	walDirectoryName    = "wal"
-	walMetadataFileName = "metadata"
+	WALMetadataFileName = "metadata"
 )
 
 // stampedFile is identity.json or a file of the WAL.
@@ -35,7 +35,7 @@ func (f stampedFile) formatLine() string {
 // mayBeOwnChange reports whether the running node can have made the last change of f. A write leaves both times equal,
 // but an allocation need not. A restore that empties a used segment shows in the end marker's contents or times.
 func (d *Directory) mayBeOwnChange(f stampedFile) bool {
-	isWrittenOnce := f.name == IdentityFileName || filepath.Base(f.name) == walMetadataFileName
+	isWrittenOnce := f.name == IdentityFileName || filepath.Base(f.name) == WALMetadataFileName
 	return !isWrittenOnce && (f.ChangeTimeNanos == f.ModifyTimeNanos || d.isUnwritten(f))
 }
 
@@ -79,6 +79,11 @@ func (d *Directory) listStampedFiles(diskID string) ([]stampedFile, error) {
 // SaveStamp declares the present state of the files of diskID explained. After CheckRollback has found evidence, the
 // caller must first have recorded that elsewhere. A failure can only make a later CheckRollback find evidence.
 func (d *Directory) SaveStamp(diskID string) error {
+	return d.SavePartialStamp(diskID, func(string, vfs.FileInfo) bool { return true })
+}
+
+// SavePartialStamp is SaveStamp for the files for which isExplained holds. name is relative to the data directory.
+func (d *Directory) SavePartialStamp(diskID string, isExplained func(name string, info vfs.FileInfo) bool) error {
 	files, err := d.listStampedFiles(diskID)
 	if err != nil {
 		return err
@@ -86,7 +91,9 @@ func (d *Directory) SaveStamp(diskID string) error {
 	return d.replaceSelfDescribingFile(stampFileName, func(self vfs.FileInfo) string {
 		lines := []string{formatStampHeader(self)}
 		for _, file := range files {
-			lines = append(lines, file.formatLine())
+			if isExplained(file.name, file.FileInfo) {
+				lines = append(lines, file.formatLine())
+			}
 		}
 		return strings.Join(lines, "")
 	})
@@ -96,9 +103,19 @@ func formatStampHeader(self vfs.FileInfo) string {
 	return fmt.Sprintf("v%d inode=%d btime=%d\n", stampFormatVersion, self.Inode, self.BirthTimeNanos)
 }
 
+// LoadStamp returns the content and the attributes of the stamp.
+func (d *Directory) LoadStamp() (string, vfs.FileInfo, error) {
+	stamp, err := d.readFile(stampFileName)
+	if err != nil {
+		return "", vfs.FileInfo{}, err
+	}
+	info, err := d.fileSystem.Stat(d.JoinPath(stampFileName))
+	return string(stamp), info, err
+}
+
 // checkStamp returns an error unless the node's own writes explain every change since SaveStamp.
 func (d *Directory) checkStamp(diskID string) error {
-	stamp, err := d.readFile(stampFileName)
+	stamp, stampInfo, err := d.LoadStamp()
 	if err != nil {
 		return err
 	}
@@ -106,14 +123,8 @@ func (d *Directory) checkStamp(diskID string) error {
 	if err != nil {
 		return err
 	}
-	stampInfo, err := d.fileSystem.Stat(d.JoinPath(stampFileName))
-	if err != nil {
-		return err
-	}
-	lines := slices.Collect(strings.Lines(string(stamp)))
+	lines := slices.Collect(strings.Lines(stamp))
 	switch {
-	case string(stamp) == fmt.Sprintf("v1 inode=%d ctime=%d\n", files[0].Inode, files[0].ChangeTimeNanos):
-		lines = upgradeStamp(stampInfo, files)
 	case !slices.Contains(lines, formatStampHeader(stampInfo)):
 		return fmt.Errorf("%s is damaged, or is not the file that the node created", d.JoinPath(stampFileName))
 	case len(lines) == 2:
@@ -128,21 +139,10 @@ func (d *Directory) checkStamp(diskID string) error {
 	return nil
 }
 
-// upgradeStamp returns the lines that stand for a matching stamp of version 1.
-func upgradeStamp(stampInfo vfs.FileInfo, files []stampedFile) []string {
-	lines := listMetadataLines(files)
-	for _, file := range files {
-		if file.name == IdentityFileName || file.ChangeTimeNanos <= stampInfo.ModifyTimeNanos {
-			lines = append(lines, file.formatLine())
-		}
-	}
-	return lines
-}
-
 // listMetadataLines returns the line of the WAL's metadata file, if files has it.
 func listMetadataLines(files []stampedFile) (lines []string) {
 	for _, file := range files {
-		if filepath.Base(file.name) == walMetadataFileName {
+		if filepath.Base(file.name) == WALMetadataFileName {
 			lines = append(lines, file.formatLine())
 		}
 	}

@@ -21,7 +21,8 @@ import (
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
-// lowerClusterVersion stops all nodes and sets version in their catalogs. It rises again once all of them run.
+// lowerClusterVersion stops all nodes and sets version in their catalogs. Version 3 rises again once all of
+// them run, and a lower one as soon as the catalog has a leader.
 func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
 	const checksumBytes, headerBytes = 4, 5
 	time.Sleep(checkpointTime)
@@ -34,6 +35,7 @@ func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
 		require.NoError(f.t, proto.Unmarshal(content[headerBytes:], state))
 		state.ClusterVersion = uint32(version)
 		if version == ids.ClusterVersion1 {
+			state.Tombstones = nil
 			for _, member := range state.Nodes {
 				member.MemoryLimitBytes = 0
 				member.KafkaAddress = ""
@@ -46,21 +48,21 @@ func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
 	}
 }
 
-// forceDeletionAtClusterVersion1 returns a stopped node with the only replica of a log that was deleted meanwhile.
+// forceDeletionAtClusterVersion1 returns a stopped node of cluster version 1 with the only replica of a log that was
+// deleted meanwhile. Like a catalog of that version, that of the other nodes has no tombstone.
 func (f fixture) forceDeletionAtClusterVersion1() *virtual.Node {
 	holder := f.createUnreplicatedLog()
+	time.Sleep(checkpointTime)
+	holder.Stop()
+	time.Sleep(healTime)
+	others := f.ListOthers(holder)
+	_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
+	require.NoError(f.t, err)
 	f.lowerClusterVersion(ids.ClusterVersion1)
-	holder.Start()
-	// A stopped node keeps the version from rising.
-	others := f.ListOthers(holder)[:3]
 	for _, node := range others {
 		node.Start()
 	}
 	time.Sleep(healTime)
-	holder.Stop()
-	time.Sleep(healTime)
-	_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
-	require.NoError(f.t, err)
 	return holder
 }
 
@@ -80,6 +82,43 @@ func TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1(t *test
 		require.NoError(t, err)
 		time.Sleep(healTime)
 		require.Empty(t, f.exportArchives("wide"))
+	})
+}
+
+func TestForcedDeletionIsRecordedWhileAMemberOfAnOlderClusterIsLost(t *testing.T) {
+	t.Parallel()
+	for _, version := range []ids.ClusterVersion{ids.ClusterVersion1, ids.ClusterVersion2} {
+		runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+			holder := f.createUnreplicatedLog()
+			f.lowerClusterVersion(version)
+			others := f.ListOthers(holder)[:3]
+			holder.Start()
+			for _, node := range others {
+				node.Start()
+			}
+			time.Sleep(healTime)
+			_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
+			require.NoError(t, err)
+			time.Sleep(healTime)
+			require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+			require.EqualValues(t, ids.MaxClusterVersion, f.fetchStatus().ClusterVersion)
+		})
+	}
+}
+
+func TestVersion3RisesOnlyWithEveryNode(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		f.lowerClusterVersion(ids.ClusterVersion3)
+		for _, node := range f.Nodes[:4] {
+			node.Start()
+		}
+		time.Sleep(healTime)
+		require.EqualValues(t, ids.ClusterVersion3, f.fetchStatus().ClusterVersion)
+		f.Nodes[4].Start()
+		time.Sleep(healTime)
+		require.EqualValues(t, ids.ClusterVersion4, f.fetchStatus().ClusterVersion)
+		f.requireValues(testLog, "shared")
 	})
 }
 
@@ -139,7 +178,6 @@ func TestShrinkAfterARecoveryAtClusterVersion1IsNoRecovery(t *testing.T) {
 		f.Nodes[0].Start()
 		time.Sleep(healTime)
 		f.recoverLogs(f.Nodes[0], catalogLog)
-		// The lost nodes keep the version from rising until the catalog has three voters again.
 		f.AddNode().Start()
 		f.AddNode().Start()
 		time.Sleep(healTime)
@@ -148,19 +186,19 @@ func TestShrinkAfterARecoveryAtClusterVersion1IsNoRecovery(t *testing.T) {
 			lost.Start()
 		}
 		time.Sleep(3 * healTime)
-		require.Empty(t, f.describeLog(catalogLog).RecoveryOffsets)
+		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 1)
 
 		for _, node := range f.Nodes[2:] {
 			require.NoError(t, f.tryDecommissioning(node))
 		}
 		time.Sleep(3 * healTime)
 		require.Len(t, f.describeLog(catalogLog).Replicas, 1)
-		require.Empty(t, f.describeLog(catalogLog).RecoveryOffsets)
+		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 1)
 
 		voter := f.FindLeader(catalogLog)
 		f.restoreNodes(f.backUpNodes(backupSet{}, voter), voter)
 		f.recoverLogs(voter, catalogLog)
 		time.Sleep(healTime)
-		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 1)
+		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 2)
 	})
 }

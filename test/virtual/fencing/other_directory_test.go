@@ -32,14 +32,14 @@ func (f fixture) listOtherReplicas(excluded *virtual.Node) []*virtual.Node {
 	return slices.DeleteFunc(f.FindReplicas(testLog), func(node *virtual.Node) bool { return node == excluded })
 }
 
-func TestLaterDirectoryOfASurvivorIsArchivedAtClusterVersion2(t *testing.T) {
+func TestLaterDirectoryOfASurvivorIsArchivedAtClusterVersion3(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 9}, func(t *testing.T, f fixture) {
 		// A stopped node keeps the version from rising.
 		stopped := f.ListOthers(append(f.FindReplicas(catalogLog), f.FindReplicas(testLog)...)...)[0]
 		survivor := f.FindReplicas(testLog)[0]
 		others := f.listOtherReplicas(survivor)
-		f.lowerClusterVersion(ids.ClusterVersion2)
+		f.lowerClusterVersion(ids.ClusterVersion3)
 		backups := backupSet{survivor: survivor.Disk.Clone()}
 		for _, node := range f.ListOthers(stopped) {
 			node.Start()

@@ -54,26 +54,6 @@ func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
 	})
 }
 
-func TestRepeatedRaiseExtendsKeysAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
-		replicas := f.FindReplicas(testLog)
-		f.lowerClusterVersion(ids.ClusterVersion2)
-		// The stopped node keeps the version from rising.
-		for _, node := range replicas {
-			node.Start()
-		}
-		f.appendValues(replicas[0], testLog, "shared")
-		for range 2 {
-			require.ErrorContains(t, f.tryRaiseWindow(replicas[0]), "after all nodes are upgraded")
-		}
-		// No running replica has seen the former window afterwards.
-		f.powerCycleNodes()
-		f.raiseWindow()
-		f.requireExtendedKey()
-	})
-}
-
 func (f fixture) trySetDefaultWindow(node *virtual.Node) error {
 	request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(0))}
 	_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
@@ -110,7 +90,7 @@ func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
-		f.lowerClusterVersion(ids.ClusterVersion2)
+		f.lowerClusterVersion(ids.ClusterVersion3)
 		for _, node := range replicas {
 			node.Start()
 		}
