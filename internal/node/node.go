@@ -220,6 +220,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 		DurablePosition:      n.computeAnnouncedPosition,
 		TotalQueueLimitBytes: int(budget.PeerQueues.ComputeBytes(n.config.MemoryLimit)),
 		Witnesses:            witnesses,
+		RefusesOlderPrograms: func() bool { return n.config.GetClusterVersion().GetRequiredSupport() >= ids.ClusterVersion4 },
 		Logger:               n.config.Logger,
 	})
 	if err != nil {

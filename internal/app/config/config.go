@@ -40,16 +40,17 @@ type Node struct {
 
 // Identity holds the settings that differ between the nodes of a cluster.
 type Identity struct {
-	Name                 string
-	DataDirectory        string
-	Address              string
-	PeerAddress          string
-	HTTPAddress          string
-	KafkaAddress         string
-	AdvertiseHost        string
-	Join                 []string
-	CertificateDirectory string
-	AllowInsecureNetwork bool
+	Name                    string
+	DataDirectory           string
+	Address                 string
+	PeerAddress             string
+	HTTPAddress             string
+	KafkaAddress            string
+	AdvertiseHost           string
+	Join                    []string
+	CertificateDirectory    string
+	AllowInsecureNetwork    bool
+	TrustsVersion1Directory bool
 }
 
 // Settings holds the settings that the nodes of a cluster can have in common.
@@ -82,6 +83,8 @@ func (n *Node) NewFlagSet() *pflag.FlagSet {
 	flags.StringSliceVar(&n.Join, "join", nil, "gRPC addresses of nodes of the cluster to join")
 	flags.StringVar(&n.CertificateDirectory, "certs-dir", "",
 		"`directory` with ca.crt, tls.crt and tls.key from 'weir certs create'; enables TLS and authentication on every listener")
+	flags.BoolVar(&n.TrustsVersion1Directory, "trust-v0.1-directory", false,
+		"for an upgrade from v0.1.0: state that the data directory was not restored, although its owner or mode has changed")
 	flags.BoolVar(&n.AllowInsecureNetwork, "insecure", false,
 		"allow listening beyond loopback without TLS and authentication")
 	return flags

@@ -208,15 +208,16 @@ func abortProcess(logger *slog.Logger) {
 func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {
 	joinAddresses, _ := config.NormalizeAddresses(settings.Join) // Validate has checked them.
 	clusterConfig := cluster.Config{
-		Name:          settings.Name,
-		Zone:          settings.Zone,
-		DataDirectory: settings.DataDirectory,
-		Address:       settings.AdvertisedAddress(settings.Address),
-		PeerAddress:   settings.AdvertisedAddress(settings.PeerAddress),
-		HTTPAddress:   settings.AdvertisedAddress(settings.HTTPAddress),
-		Join:          joinAddresses,
-		RepairAfter:   settings.RepairAfter,
-		Logger:        logger,
+		Name:                    settings.Name,
+		Zone:                    settings.Zone,
+		DataDirectory:           settings.DataDirectory,
+		Address:                 settings.AdvertisedAddress(settings.Address),
+		PeerAddress:             settings.AdvertisedAddress(settings.PeerAddress),
+		HTTPAddress:             settings.AdvertisedAddress(settings.HTTPAddress),
+		Join:                    joinAddresses,
+		RepairAfter:             settings.RepairAfter,
+		TrustsVersion1Directory: settings.TrustsVersion1Directory,
+		Logger:                  logger,
 		Node: node.Config{
 			PeerAddress:           settings.PeerAddress,
 			BacklogLimitBytes:     int64(settings.BacklogLimitBytes),
