@@ -15,6 +15,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/admin"
 )
 
@@ -22,26 +23,31 @@ const (
 	retentionAgeConfig   = "retention.ms"
 	retentionBytesConfig = "retention.bytes"
 	unlimitedRetention   = "-1"
+
+	timestampTypeConfig = "message.timestamp.type"
+	createTime          = "CreateTime"
+	logAppendTime       = "LogAppendTime"
 )
 
 // fixedConfigs are the topic configurations that have one possible value.
 var fixedConfigs = map[string]string{
 	"cleanup.policy":                 "delete",
 	"compression.type":               "uncompressed",
-	"message.timestamp.type":         "LogAppendTime",
 	"unclean.leader.election.enable": "false",
 }
 
 var errResourceType = fmt.Errorf("only topics have a configuration: %w", kerr.InvalidRequest)
 
 // applyConfig adds one topic configuration to update. A nil value selects the default.
-func applyConfig(update *weirv1.UpdateLogRequest, name string, value *string) (err error) {
+func applyConfig(state *catalog.State, update *weirv1.UpdateLogRequest, name string, value *string) (err error) {
 	fixedValue, isFixed := fixedConfigs[name]
 	switch {
 	case name == retentionAgeConfig:
 		update.RetentionMs, err = parseRetention(name, value)
 	case name == retentionBytesConfig:
 		update.RetentionBytes, err = parseRetention(name, value)
+	case name == timestampTypeConfig:
+		update.KafkaLogAppendTime, err = parseTimestampType(state, value)
 	case name == "min.insync.replicas":
 		if value != nil && !slices.Contains([]string{"1", "2"}, strings.TrimSpace(*value)) {
 			err = fmt.Errorf("%s=%q: an append always waits for a majority: %w", name, *value, kerr.InvalidConfig)
@@ -66,6 +72,27 @@ func parseRetention(name string, value *string) (*uint64, error) {
 	return &limit, nil
 }
 
+// usesCreateTime reports whether log stores the timestamps of producers.
+func usesCreateTime(state *catalog.State, log *catalog.Log) bool {
+	return state.ClusterVersion() >= ids.ClusterVersion4 && !log.Settings.UsesLogAppendTime
+}
+
+// parseTimestampType returns nil below ids.ClusterVersion4, where LogAppendTime is the only type and is not stored.
+func parseTimestampType(state *catalog.State, value *string) (usesLogAppendTime *bool, err error) {
+	isSelected := func(name string) bool { return value != nil && strings.EqualFold(strings.TrimSpace(*value), name) }
+	versionErr := state.RequireClusterVersion(timestampTypeConfig+"="+createTime, ids.ClusterVersion4)
+	switch {
+	case value != nil && !isSelected(createTime) && !isSelected(logAppendTime):
+		return nil, fmt.Errorf("%s=%q, expected %s or %s: %w", timestampTypeConfig, *value, createTime, logAppendTime, kerr.InvalidConfig)
+	case versionErr == nil:
+		return new(isSelected(logAppendTime)), nil
+	case isSelected(createTime):
+		return nil, fmt.Errorf("%v: %w", versionErr, kerr.InvalidConfig) //nolint:errorlint // Only kerr selects the code.
+	default:
+		return nil, nil
+	}
+}
+
 func (s *Server) describeConfigs(
 	ctx context.Context, sender *call, request *kmsg.DescribeConfigsRequest,
 ) *kmsg.DescribeConfigsResponse {
@@ -82,7 +109,7 @@ func (s *Server) describeConfigs(
 			ErrorCode: convertError(err), ErrorMessage: describeError(err),
 		}
 		if err == nil {
-			result.Configs = slices.DeleteFunc(s.listConfigs(first), func(config topicConfig) bool {
+			result.Configs = slices.DeleteFunc(s.listConfigs(state, first), func(config topicConfig) bool {
 				return len(resource.ConfigNames) > 0 && !slices.Contains(resource.ConfigNames, config.Name)
 			})
 		}
@@ -93,7 +120,7 @@ func (s *Server) describeConfigs(
 
 type topicConfig = kmsg.DescribeConfigsResponseResourceConfig
 
-func (s *Server) listConfigs(log *catalog.Log) (configs []topicConfig) {
+func (s *Server) listConfigs(state *catalog.State, log *catalog.Log) (configs []topicConfig) {
 	values := maps.Clone(fixedConfigs)
 	values["max.message.bytes"] = strconv.Itoa(s.config.MaxAppendBytes)
 	values["min.insync.replicas"] = strconv.Itoa(log.ReplicaCount/2 + 1)
@@ -103,8 +130,22 @@ func (s *Server) listConfigs(log *catalog.Log) (configs []topicConfig) {
 			IsDefault: true, Source: kmsg.ConfigSourceDefaultConfig, ConfigType: kmsg.ConfigTypeString,
 		})
 	}
-	return append(configs, describeRetention(retentionBytesConfig, log.Settings.RetentionBytes),
+	return append(configs, describeTimestampType(state, log), describeRetention(retentionBytesConfig, log.Settings.RetentionBytes),
 		describeRetention(retentionAgeConfig, uint64(log.Settings.RetentionAge.Milliseconds())))
+}
+
+func describeTimestampType(state *catalog.State, log *catalog.Log) topicConfig {
+	config := topicConfig{
+		Name: timestampTypeConfig, Value: new(logAppendTime),
+		IsDefault: !log.Settings.UsesLogAppendTime, Source: kmsg.ConfigSourceDefaultConfig, ConfigType: kmsg.ConfigTypeString,
+	}
+	if usesCreateTime(state, log) {
+		config.Value = new(createTime)
+	}
+	if log.Settings.UsesLogAppendTime {
+		config.Source = kmsg.ConfigSourceDynamicTopicConfig
+	}
+	return config
 }
 
 func describeRetention(name string, limit uint64) topicConfig {
@@ -137,12 +178,12 @@ func (s *Server) alterConfigs(
 func (s *Server) alterResource(
 	ctx context.Context, sender *call, resource *kmsg.IncrementalAlterConfigsRequestResource, isValidation bool,
 ) error {
-	plan, err := planUpdate(resource)
+	state, catalogErr := s.fetchChangeBase(ctx, sender)
+	plan, err := planUpdate(state, resource)
 	if err != nil {
 		return err
 	}
-	state, err := s.fetchChangeBase(ctx, sender)
-	if err := cmp.Or(err, sender.checkTopicAdmin(state, plan.KafkaTopic)); err != nil || isValidation {
+	if err := cmp.Or(catalogErr, sender.checkTopicAdmin(state, plan.KafkaTopic)); err != nil || isValidation {
 		return err
 	}
 	ctx, cancel := sender.beginChange(admin.WithCommitDeadline(ctx, time.Now().Add(sender.age.computeTimeLeft())))
@@ -152,7 +193,7 @@ func (s *Server) alterResource(
 	return convertChangeError(err)
 }
 
-func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.UpdateLogRequest, error) {
+func planUpdate(state *catalog.State, resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.UpdateLogRequest, error) {
 	if resource.ResourceType != kmsg.ConfigResourceTypeTopic {
 		return nil, errResourceType
 	}
@@ -162,9 +203,9 @@ func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.
 	for _, config := range resource.Configs {
 		switch config.Op {
 		case kmsg.IncrementalAlterConfigOpSet:
-			err = cmp.Or(err, applyConfig(update, config.Name, config.Value))
+			err = cmp.Or(err, applyConfig(state, update, config.Name, config.Value))
 		case kmsg.IncrementalAlterConfigOpDelete:
-			err = cmp.Or(err, applyConfig(update, config.Name, nil))
+			err = cmp.Or(err, applyConfig(state, update, config.Name, nil))
 		default:
 			return nil, fmt.Errorf("%q can only be set or deleted: %w", config.Name, kerr.InvalidConfig)
 		}

@@ -47,6 +47,8 @@ type producedPartition struct {
 	sequence uint32
 	// producerTimestamp is the BatchIdentity.MaxTimestamp of an idempotent batch, and otherwise 0.
 	producerTimestamp uint64
+	// hasProducerTimes means that the records keep their timestamps, so the response has no log append time.
+	hasProducerTimes bool
 	// response points into produceCall.response.
 	response *kmsg.ProduceResponseTopicPartition
 }
@@ -145,8 +147,6 @@ type appendQueue struct {
 	count   int
 	node    *node.Node
 	call    *produceCall
-	// clusterVersion selects the payload version of the appends.
-	clusterVersion ids.ClusterVersion
 }
 
 var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
@@ -164,12 +164,11 @@ func (s *Server) submitPartitions(
 	ctx context.Context, sender *call, request *kmsg.ProduceRequest, dropped []droppedBatch, pending *produceCall,
 ) {
 	state := s.config.Cluster.Catalog()
-	refusal := checkProduceRequest(state, request)
+	refusal := checkProduceRequest(request)
 	queue := appendQueues.Get().(*appendQueue)
 	defer appendQueues.Put(queue)
 	queue.node = sender.node
 	queue.call = pending
-	queue.clusterVersion = state.ClusterVersion()
 	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
 	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for topicIndex, topic := range request.Topics {
@@ -187,7 +186,7 @@ func (s *Server) submitPartitions(
 				dropped = dropped[1:]
 			}
 			if err == nil {
-				err = s.queueAppend(ctx, queue, next, partition.Records)
+				err = s.queueAppend(ctx, state, queue, next, partition.Records)
 			}
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
@@ -198,7 +197,7 @@ func (s *Server) submitPartitions(
 	queue.submit()
 }
 
-func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) error {
+func checkProduceRequest(request *kmsg.ProduceRequest) error {
 	switch {
 	case request.Version < minProduceVersion:
 		return kerr.UnsupportedVersion
@@ -207,13 +206,13 @@ func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) err
 	case request.TransactionID != nil:
 		return errTransaction
 	default:
-		return state.RequireClusterVersion("the Kafka protocol", ids.ClusterVersion2)
+		return nil
 	}
 }
 
 // queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
-	ctx context.Context, queue *appendQueue, request node.Append, data []byte,
+	ctx context.Context, state *catalog.State, queue *appendQueue, request node.Append, data []byte,
 ) error {
 	var decompressor *batch.Decompressor
 	if batch.IsCompressed(data) {
@@ -225,16 +224,18 @@ func (s *Server) queueAppend(
 		}
 	}
 	parsed := &queue.batches[queue.count]
-	if err := parsed.Parse(data, s.config.MaxAppendBytes, decompressor); err != nil {
+	options := batch.Options{MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log))}
+	if err := parsed.Parse(data, options, decompressor); err != nil {
 		return err
 	}
 	if err := checkTimestamps(&parsed.Header().Identity, queue.call.startTime); err != nil {
 		return err
 	}
-	queue.call.partitions[request.RequestID].sequence = uint32(parsed.Header().Producer.Sequence)
-	queue.call.partitions[request.RequestID].producerTimestamp = parsed.Header().Identity.MaxTimestamp
-	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords &&
-		queue.clusterVersion >= ids.ClusterVersion3
+	partition := &queue.call.partitions[request.RequestID]
+	partition.sequence = uint32(parsed.Header().Producer.Sequence)
+	partition.producerTimestamp = parsed.Header().Identity.MaxTimestamp
+	partition.hasProducerTimes = parsed.KeepsProducerTimes()
+	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++
@@ -252,7 +253,7 @@ func (p *produceCall) fillResponse(localNode *node.Node, state *catalog.State) (
 		response.Default()
 		if partition.result.Err == nil {
 			response.BaseOffset = int64(partition.result.Offset)
-			if partition.result.Timestamp != 0 {
+			if partition.result.Timestamp != 0 && !partition.hasProducerTimes {
 				response.LogAppendTime = batch.ConvertTimestamp(partition.result.Timestamp)
 			}
 			continue

@@ -98,10 +98,11 @@ func (c *call) planTopic(
 	var settings weirv1.UpdateLogRequest
 	err := validateTopicName(topic.Topic)
 	for _, config := range topic.Configs {
-		err = cmp.Or(err, applyConfig(&settings, config.Name, config.Value))
+		err = cmp.Or(err, applyConfig(state, &settings, config.Name, config.Value))
 	}
 	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(replicaCount), Settings: &weirv1.LogSettings{
 		RetentionBytes: settings.GetRetentionBytes(), RetentionMs: settings.GetRetentionMs(),
+		KafkaLogAppendTime: settings.GetKafkaLogAppendTime(),
 	}}
 	existing, _ := c.findTopic(state, topic.Topic)
 	switch nodeCount := state.CountStayingNodes(); {

@@ -33,6 +33,14 @@ func runWithLeader(t *testing.T, test func(*testing.T, broker)) {
 	})
 }
 
+// runWithAppendTimeLeader is runWithLeader for a topic with LogAppendTime.
+func runWithAppendTimeLeader(t *testing.T, test func(*testing.T, broker)) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		requireCode(t, nil, b.setTimestampType("LogAppendTime"))
+		test(t, b)
+	})
+}
+
 // runWithCoordinator runs test with the coordinator of the group topicName.
 func runWithCoordinator(t *testing.T, test func(*testing.T, broker)) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {

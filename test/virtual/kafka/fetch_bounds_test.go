@@ -23,7 +23,7 @@ func TestFetchNeedsAConfirmedLeader(t *testing.T) {
 }
 
 func TestOnlyTheFirstRecordOfAFetchExceedsMaxBytes(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, b broker) {
+	runWithAppendTimeLeader(t, func(t *testing.T, b broker) {
 		const value = "a value that is shorter than its batch header"
 		for range 40 {
 			requireCode(t, nil, b.produceBatch(newBatch(value)).ErrorCode)

@@ -83,6 +83,7 @@ func TestFetchWaitsForMinBytes(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		consumer := connectBroker(t, c, leader)
 		producer := connectBroker(t, c, leader)
+		requireCode(t, nil, producer.setTimestampType("LogAppendTime"))
 		request := newFetchRequest(topicName, 0)
 		request.MaxWaitMillis = 5000
 		startTime := time.Now()

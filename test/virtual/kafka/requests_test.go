@@ -121,6 +121,15 @@ func (b broker) createTopic(name string, partitionCount int32, replicaCount int1
 	return b.call(request).(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode
 }
 
+func (b broker) setTimestampType(value string) int16 {
+	b.t.Helper()
+	request := &kmsg.IncrementalAlterConfigsRequest{Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topicName,
+		Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "message.timestamp.type", Value: &value}},
+	}}}
+	return b.call(request).(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode
+}
+
 func (b broker) extendTopic(name string, count int32) int16 {
 	b.t.Helper()
 	request := &kmsg.CreatePartitionsRequest{Version: 3, TimeoutMillis: 5000}

@@ -27,7 +27,7 @@ func TestDifferentBatchWithAStoredSequenceIsNotAcknowledged(t *testing.T) {
 }
 
 func TestRetryIsAcknowledgedWithTheOriginalAppendTime(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, b broker) {
+	runWithAppendTimeLeader(t, func(t *testing.T, b broker) {
 		original := b.produceBatch(newSequencedBatch(0, 0, "a"))
 		require.Positive(t, original.LogAppendTime)
 		time.Sleep(time.Second)

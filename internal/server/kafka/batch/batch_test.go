@@ -3,7 +3,9 @@ package batch
 import (
 	"bytes"
 	"hash/crc32"
+	"math"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/snappy/xerial"
@@ -17,10 +19,12 @@ import (
 
 const testLimitBytes = 64 << 10
 
+var testOptions = Options{MaxBytes: testLimitBytes, KeepsProducerTimes: true}
+
 // wrapRecords returns a batch with a valid length and checksum.
 func wrapRecords(selected codec, count int32, records []byte) []byte {
 	envelope := kmsg.RecordBatch{
-		Magic: magic, Attributes: int16(selected), ProducerID: -1,
+		Magic: magic, Attributes: int16(selected), ProducerID: -1, FirstTimestamp: 1_700_000_000_000,
 		NumRecords: count, LastOffsetDelta: count - 1, Records: records,
 	}
 	encoded := envelope.AppendTo(nil)
@@ -47,12 +51,12 @@ func TestLimitAppliesToTheDecompressedSize(t *testing.T) {
 	for valueBytes, expected := range map[int]error{
 		testLimitBytes - 20: nil, testLimitBytes: kerr.MessageTooLarge, 64 << 20: kerr.MessageTooLarge,
 	} {
-		records := appendRecord(nil, &record.Record{Value: make([]byte, valueBytes)}, 0)
+		records := appendRecord(nil, &record.Record{Value: make([]byte, valueBytes)}, 0, 0)
 		visitEncodings(t, records, func(selected codec, encoded []byte) {
 			data := wrapRecords(selected, 1, encoded)
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			err := new(Batch).Parse(data, testLimitBytes, new(Decompressor))
+			err := new(Batch).Parse(data, testOptions, new(Decompressor))
 			runtime.ReadMemStats(&after)
 			require.ErrorIs(t, err, expected, "codec=%d valueBytes=%d", selected, valueBytes)
 			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(20<<20), "codec=%d", selected)
@@ -65,14 +69,14 @@ func FuzzParse(f *testing.F) {
 	seed := record.Record{HasEmptyKey: true, Value: bytes.Repeat([]byte("value"), 20)}
 	seed.Headers.Add("a", nil)
 	seed.Headers.AddNull("")
-	records := appendRecord(appendRecord(nil, &seed, 0), &record.Record{Key: []byte("k"), HasNullValue: true}, 1)
+	records := appendRecord(appendRecord(nil, &seed, 0, 0), &record.Record{Key: []byte("k"), HasNullValue: true}, 1, -7)
 	visitEncodings(f, records, func(selected codec, encoded []byte) { f.Add(uint8(selected), int32(2), encoded) })
 	f.Add(uint8(0), int32(2), wrapRecords(0, 2, records))
 	var decompressor Decompressor
 	f.Fuzz(func(t *testing.T, selected uint8, count int32, data []byte) {
 		var parsed Batch
-		_ = parsed.Parse(data, testLimitBytes, &decompressor) // It must not panic.
-		if err := parsed.Parse(wrapRecords(codec(selected), count, data), testLimitBytes, &decompressor); err != nil {
+		_ = parsed.Parse(data, testOptions, &decompressor) // It must not panic.
+		if err := parsed.Parse(wrapRecords(codec(selected), count, data), testOptions, &decompressor); err != nil {
 			require.ErrorAs(t, err, new(*kerr.Error))
 			return
 		}
@@ -83,9 +87,61 @@ func FuzzParse(f *testing.F) {
 		require.Len(t, decoded, int(count))
 		stored := make([]record.Stored, count)
 		for index := range stored {
-			stored[index].Record = decoded[index]
+			stored[index] = record.Stored{Record: decoded[index], Offset: uint64(index)}
 		}
-		require.NoError(t, parsed.Parse(AppendBatches(nil, stored, 0), 2*testLimitBytes, nil))
-		require.Equal(t, converted, parsed.AppendRecords(nil))
+		requireRoundTrip(t, stored)
 	})
+}
+
+// requireRoundTrip parses the batches that a fetch of expected returns, and returns their number.
+func requireRoundTrip(t *testing.T, expected []record.Stored) (batchCount int) {
+	output := AppendBatches(nil, expected, 0)
+	require.Len(t, expected, CountFittingRecords(expected, len(output)))
+	require.Len(t, expected, CountFittingRecords(expected, len(output)-1)+1)
+	var actual []record.Stored
+	for ; len(output) > 0; batchCount++ {
+		var envelope kmsg.RecordBatch
+		require.NoError(t, envelope.ReadFrom(output))
+		sizeBytes := lengthEndPosition + int(envelope.Length)
+		var parsed Batch
+		require.NoError(t, parsed.Parse(output[:sizeBytes], Options{MaxBytes: 2 * testLimitBytes, KeepsProducerTimes: true}, nil))
+		converted := parsed.AppendRecords(nil)
+		require.Equal(t, envelope.MaxTimestamp, record.FindMaxEventTime(converted, envelope.FirstTimestamp*1e6))
+		decoded, err := record.DecodeBatch(converted)
+		require.NoError(t, err)
+		for index, source := range decoded {
+			stored := record.Stored{Record: source, Offset: uint64(envelope.FirstOffset) + uint64(index)}
+			if !source.HasProducerTime {
+				stored.Timestamp = envelope.MaxTimestamp * 1e6
+			}
+			actual = append(actual, stored)
+		}
+		output = output[sizeBytes:]
+	}
+	require.Equal(t, expected, actual)
+	return batchCount
+}
+
+func TestFetchKeepsEachTimestampAndOffset(t *testing.T) {
+	newEvent := func(offset uint64, producerTime int64) record.Stored {
+		return record.Stored{Record: record.Record{HasProducerTime: true, ProducerTime: producerTime}, Offset: offset}
+	}
+	batches := [][]record.Stored{
+		{newEvent(0, 5000), newEvent(1, 90_000), newEvent(2, -1)},
+		{newEvent(3, math.MaxInt64)},
+		{{Offset: 4, Timestamp: 7e6}, {Offset: 5, Timestamp: 7e6}},
+		{{Offset: 6, Timestamp: 8e6}},
+		{newEvent(7, 8)},
+		{newEvent(1<<40, 8)},
+	}
+	require.Len(t, batches, requireRoundTrip(t, slices.Concat(batches...)))
+}
+
+func TestFullBatchOfSmallRecordsFitsWithItsTimestamps(t *testing.T) {
+	var records []byte
+	var count int32
+	for ; len(records) < testLimitBytes-20; count++ {
+		records = appendRecord(records, &record.Record{HasNullValue: true}, count, int64(count))
+	}
+	require.NoError(t, new(Batch).Parse(wrapRecords(0, count, records), testOptions, nil))
 }

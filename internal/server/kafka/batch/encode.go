@@ -17,32 +17,47 @@ func ConvertTimestamp(unixNanos int64) (unixMilliseconds int64) {
 	return unixNanos / int64(time.Millisecond)
 }
 
-// AppendBatches appends records, whose offsets are consecutive, as uncompressed batches. A batch has one log append
-// time, so each millisecond starts another.
+// AppendBatches appends records as uncompressed batches.
 func AppendBatches(output []byte, records []record.Stored, leaderEpoch int32) []byte {
 	for len(records) > 0 {
-		timestamp := ConvertTimestamp(records[0].Timestamp)
 		count := 1
-		for count < len(records) && ConvertTimestamp(records[count].Timestamp) == timestamp {
+		for count < len(records) && canShareBatch(&records[0], &records[count], count) {
 			count++
 		}
-		output = appendBatch(output, records[:count], timestamp, leaderEpoch)
+		output = appendBatch(output, records[:count], leaderEpoch)
 		records = records[count:]
 	}
 	return output
 }
 
-func appendBatch(output []byte, records []record.Stored, timestamp int64, leaderEpoch int32) []byte {
+// canShareBatch reports whether later can have offsetDelta in the batch that starts with first. A batch has one type of
+// timestamp, and one log append time. Some clients convert a timestamp delta to nanoseconds, so it must be small.
+func canShareBatch(first, later *record.Stored, offsetDelta int) bool {
+	if later.Offset-first.Offset != uint64(offsetDelta) || later.HasProducerTime != first.HasProducerTime {
+		return false
+	}
+	timestampDelta := later.EventTime() - first.EventTime()
+	return timestampDelta == 0 || (first.HasProducerTime && timestampDelta == int64(int32(timestampDelta)))
+}
+
+func appendBatch(output []byte, records []record.Stored, leaderEpoch int32) []byte {
 	start := len(output)
+	baseTimestamp := records[0].EventTime()
 	envelope := kmsg.RecordBatch{
-		FirstOffset: int64(records[0].Offset), PartitionLeaderEpoch: leaderEpoch,
-		Magic: magic, Attributes: logAppendTimeFlag,
-		LastOffsetDelta: int32(len(records) - 1), FirstTimestamp: timestamp, MaxTimestamp: timestamp,
+		FirstOffset: int64(records[0].Offset), PartitionLeaderEpoch: leaderEpoch, Magic: magic,
+		LastOffsetDelta: int32(len(records) - 1), FirstTimestamp: baseTimestamp, MaxTimestamp: baseTimestamp,
 		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1, NumRecords: int32(len(records)),
+	}
+	if records[0].HasProducerTime {
+		for index := range records {
+			envelope.MaxTimestamp = max(envelope.MaxTimestamp, records[index].ProducerTime)
+		}
+	} else {
+		envelope.Attributes = logAppendTimeFlag
 	}
 	output = envelope.AppendTo(output)
 	for index := range records {
-		output = appendRecord(output, &records[index].Record, int32(index))
+		output = appendRecord(output, &records[index].Record, int32(index), records[index].EventTime()-baseTimestamp)
 	}
 	encoded := output[start:]
 	binary.BigEndian.PutUint32(encoded[lengthPosition:], uint32(len(encoded)-lengthEndPosition))
@@ -53,42 +68,42 @@ func appendBatch(output []byte, records []record.Stored, timestamp int64, leader
 // CountFittingRecords returns the length of the longest prefix of records that AppendBatches encodes in maxBytes.
 func CountFittingRecords(records []record.Stored, maxBytes int) int {
 	const batchHeaderBytes = 61
-	var offsetDelta int32
+	firstIndex := 0
 	for index := range records {
-		if index == 0 || ConvertTimestamp(records[index].Timestamp) != ConvertTimestamp(records[index-1].Timestamp) {
+		current := &records[index]
+		if index == 0 || !canShareBatch(&records[firstIndex], current, index-firstIndex) {
 			maxBytes -= batchHeaderBytes
-			offsetDelta = 0
+			firstIndex = index
 		}
-		sizeBytes := computeRecordSize(&records[index].Record, offsetDelta)
+		sizeBytes := computeRecordSize(&current.Record, int32(index-firstIndex), current.EventTime()-records[firstIndex].EventTime())
 		maxBytes -= kbin.VarintLen(int32(sizeBytes)) + sizeBytes
 		if maxBytes < 0 {
 			return index
 		}
-		offsetDelta++
 	}
 	return len(records)
 }
 
-// zeroFields are a record's attributes and timestamp delta.
-const zeroFields = "\x00\x00"
+// recordAttributes are unused.
+const recordAttributes = "\x00"
 
 // computeRecordSize returns the encoded size of source without its length prefix.
-func computeRecordSize(source *record.Record, offsetDelta int32) int {
-	sizeBytes := len(zeroFields) + kbin.VarintLen(offsetDelta) + computeFieldSize(source.Key) +
-		computeFieldSize(source.Value) + kbin.VarintLen(int32(source.Headers.Count()))
+func computeRecordSize(source *record.Record, offsetDelta int32, timestampDelta int64) int {
+	sizeBytes := len(recordAttributes) + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
+		computeFieldSize(source.Key) + computeFieldSize(source.Value) + kbin.VarintLen(int32(source.Headers.Count()))
 	for name, value := range source.Headers.All() {
 		sizeBytes += computeFieldSize(name) + computeFieldSize(value)
 	}
 	return sizeBytes
 }
 
-func appendRecord(output []byte, source *record.Record, offsetDelta int32) []byte {
+func appendRecord(output []byte, source *record.Record, offsetDelta int32, timestampDelta int64) []byte {
 	key := makeNullable(source.Key, !source.HasEmptyKey)
 	value := makeNullable(source.Value, source.HasNullValue)
 	headerCount := int32(source.Headers.Count())
-	sizeBytes := computeRecordSize(source, offsetDelta)
+	sizeBytes := computeRecordSize(source, offsetDelta, timestampDelta)
 	output = slices.Grow(kbin.AppendVarint(output, int32(sizeBytes)), sizeBytes)
-	output = kbin.AppendVarint(append(output, zeroFields...), offsetDelta)
+	output = kbin.AppendVarint(kbin.AppendVarlong(append(output, recordAttributes...), timestampDelta), offsetDelta)
 	output = kbin.AppendVarintBytes(kbin.AppendVarintBytes(output, key), value)
 	output = kbin.AppendVarint(output, headerCount)
 	for name, value := range source.Headers.All() {

@@ -38,7 +38,21 @@ type Batch struct {
 	// records holds the uncompressed records in Kafka's encoding.
 	records     []byte
 	encodedSize int
+	// baseTimestamp is that to which the records' timestamps are relative.
+	baseTimestamp      int64
+	keepsProducerTimes bool
 }
+
+// Options controls Parse.
+type Options struct {
+	// MaxBytes limits the uncompressed records, in both encodings.
+	MaxBytes int
+	// KeepsProducerTimes gives each record its timestamp as record.Record.ProducerTime.
+	KeepsProducerTimes bool
+}
+
+// KeepsProducerTimes reports whether AppendRecords includes the records' timestamps.
+func (b *Batch) KeepsProducerTimes() bool { return b.keepsProducerTimes }
 
 // Header returns the record count and the producer.
 func (b *Batch) Header() *sequencer.Header { return &b.header }
@@ -49,10 +63,11 @@ func (b *Batch) EncodedSize() int { return b.encodedSize }
 // AppendRecords appends the records to destination in the encoding of package record.
 func (b *Batch) AppendRecords(destination []byte) []byte {
 	reader := kbin.Reader{Src: b.records}
-	var current record.Record
+	var encoder record.Encoder
+	current := record.Record{HasProducerTime: b.keepsProducerTimes}
 	for range b.header.RecordCount {
-		readRecord(&reader, &current)
-		destination = record.Append(destination, current)
+		b.readRecord(&reader, &current)
+		destination = encoder.Append(destination, &current)
 	}
 	return destination
 }
@@ -62,14 +77,15 @@ func IsCompressed(data []byte) bool {
 	return len(data) > attributesPosition+1 && data[attributesPosition+1]&codecMask != 0
 }
 
-// Parse sets b from data, which must be exactly one batch whose uncompressed records take at most maxBytes. b aliases
-// data or, if that is compressed, is valid until the next use of decompressor.
-func (b *Batch) Parse(data []byte, maxBytes int, decompressor *Decompressor) (err error) {
+// Parse sets b from data, which must be exactly one batch. b aliases data or, if that is compressed, is valid until the
+// next use of decompressor.
+func (b *Batch) Parse(data []byte, options Options, decompressor *Decompressor) (err error) {
 	var envelope kmsg.RecordBatch
 	if err := readEnvelope(data, &envelope); err != nil {
 		return err
 	}
-	*b = Batch{records: envelope.Records}
+	*b = Batch{records: envelope.Records, baseTimestamp: envelope.FirstTimestamp}
+	b.keepsProducerTimes = options.KeepsProducerTimes && envelope.Attributes&logAppendTimeFlag == 0
 	b.header.RecordCount = uint32(envelope.NumRecords)
 	if envelope.ProducerID >= 0 {
 		// The sequencer takes ID 0 for no producer.
@@ -79,15 +95,18 @@ func (b *Batch) Parse(data []byte, maxBytes int, decompressor *Decompressor) (er
 		}
 	}
 	if IsCompressed(data) {
-		b.records, err = decompressor.decompress(codec(envelope.Attributes&codecMask), envelope.Records, maxBytes)
+		b.records, err = decompressor.decompress(codec(envelope.Attributes&codecMask), envelope.Records, options.MaxBytes)
 		if err != nil {
 			return err
 		}
 	}
-	if len(b.records) > maxBytes {
-		return newSizeError(maxBytes)
+	if len(b.records) <= options.MaxBytes {
+		err = b.measureRecords()
 	}
-	return b.measureRecords(envelope.FirstTimestamp)
+	if max(len(b.records), b.encodedSize) > options.MaxBytes {
+		return newSizeError(options.MaxBytes)
+	}
+	return err
 }
 
 func newSizeError(maxBytes int) error {
@@ -116,18 +135,18 @@ func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
 }
 
 // measureRecords validates the records and sets encodedSize and the header's identity.
-func (b *Batch) measureRecords(baseTimestamp int64) error {
+func (b *Batch) measureRecords() error {
 	identity := sequencer.BatchIdentity{MinTimestamp: math.MaxUint64}
 	reader := kbin.Reader{Src: b.records}
-	var current record.Record
+	var encoder record.Encoder
+	current := record.Record{HasProducerTime: b.keepsProducerTimes}
 	for index := range b.header.RecordCount {
-		timestampDelta, isValid := readRecord(&reader, &current)
-		if !isValid {
+		if !b.readRecord(&reader, &current) {
 			return fmt.Errorf("record %d of the batch is malformed, or has a header name that is not UTF-8: %w",
 				index, kerr.InvalidRecord)
 		}
-		b.encodedSize += current.EncodedSize()
-		timestamp := uint64(max(baseTimestamp+timestampDelta, 0))
+		b.encodedSize += encoder.Measure(&current)
+		timestamp := uint64(max(current.ProducerTime, 0))
 		identity.MinTimestamp = min(identity.MinTimestamp, timestamp)
 		identity.MaxTimestamp = max(identity.MaxTimestamp, timestamp)
 	}
@@ -141,11 +160,12 @@ func (b *Batch) measureRecords(baseTimestamp int64) error {
 	return nil
 }
 
-// readRecord sets target, whose memory for headers it reuses, to the next record.
-func readRecord(reader *kbin.Reader, target *record.Record) (timestampDelta int64, isValid bool) {
+// readRecord sets target, whose memory for headers it reuses, to the next record. It sets ProducerTime whatever
+// HasProducerTime is.
+func (b *Batch) readRecord(reader *kbin.Reader, target *record.Record) (isValid bool) {
 	fields := kbin.Reader{Src: reader.VarintBytes()}
 	fields.Int8() // The attributes are unused.
-	timestampDelta = fields.Varlong()
+	target.ProducerTime = b.baseTimestamp + fields.Varlong()
 	fields.Varint() // The log assigns the offset.
 	target.Key = fields.VarintBytes()
 	target.HasEmptyKey = target.Key != nil && len(target.Key) == 0
@@ -158,12 +178,12 @@ func readRecord(reader *kbin.Reader, target *record.Record) (timestampDelta int6
 		value := fields.VarintBytes()
 		switch {
 		case name == nil || !utf8.Valid(name):
-			return 0, false
+			return false
 		case value == nil:
 			target.Headers.AddNull(string(name))
 		default:
 			target.Headers.Add(string(name), value)
 		}
 	}
-	return timestampDelta, headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
+	return headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
 }
