@@ -80,7 +80,8 @@ func (s *logState) appendUpgradedFields(data []byte) []byte {
 	for _, gap := range s.history.gaps {
 		data = appendVarints(data, gap.Start, gap.End)
 	}
-	return data
+	future := &s.producers.recordProducers.future
+	return appendVarints(data, future.minID, future.maxID, future.maxTimestamp, future.salvagedID)
 }
 
 func (s *logState) readUpgradedFields(d *stateDecoder) {
@@ -92,6 +93,9 @@ func (s *logState) readUpgradedFields(d *stateDecoder) {
 	s.history = historyState{nonce: d.readUint(), term: d.readUint(), minOffset: d.readUint()}
 	for range d.readCount(len(d.data)) {
 		s.history.gaps = append(s.history.gaps, Gap{Start: d.readUint(), End: d.readUint()})
+	}
+	s.producers.recordProducers.future = futureProducers{
+		isEnabled: true, minID: d.readUint(), maxID: d.readUint(), maxTimestamp: d.readUint(), salvagedID: d.readUint(),
 	}
 }
 

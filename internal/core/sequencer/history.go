@@ -74,6 +74,7 @@ func (s *logState) upgrade(settings Settings) {
 	}
 	s.isUpgraded, s.settings = true, settings
 	s.producers.recordProducers.isVersion3 = true
+	s.producers.recordProducers.future.isEnabled = true
 }
 
 // skipToMinOffset precedes each stored append.

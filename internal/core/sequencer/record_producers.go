@@ -19,8 +19,8 @@ const (
 	recordProducerMemoryBytes = 620
 	// version2RecordProducerMemoryBytes replaces it in a state of version 2, whose evictions must not change.
 	version2RecordProducerMemoryBytes = 360
-	// MaxTimestampLead is how far BatchIdentity.MaxTimestamp may be ahead of the leader's clock. It is the default of
-	// Kafka's message.timestamp.after.max.ms.
+	// MaxTimestampLead is how far BatchIdentity.MaxTimestamp may be ahead of the leader's clock below ids.ClusterVersion4.
+	// From then on, a later one makes its producer one of futureProducers.
 	MaxTimestampLead = time.Hour
 	// producerIDNodeBits is the number of bits that follow the time in the result of CreateRecordProducerID.
 	producerIDNodeBits = 11
@@ -87,6 +87,8 @@ type recordProducerTable struct {
 	producerList[recordHistory]
 	// evictedID and evictedTimestamp are the highest ID and the highest maxTimestamp of the evicted producers.
 	evictedID, evictedTimestamp uint64
+	// future is zero until the log's upgrade entry. evictedTimestamp leaves out the producers that it covers.
+	future futureProducers
 	// isVersion3 is set by the first entry of payload version 3. Until then, formerTerms is empty, and term and
 	// minNewTimestamp of each history are zero.
 	isVersion3  bool
@@ -138,7 +140,7 @@ func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint
 	mayBeEvicted := producer.ID <= t.evictedID
 	isFirst := producer.Sequence == ids.FirstSequence
 	switch {
-	case mayBeEvicted && minTimestamp <= t.evictedTimestamp:
+	case mayBeEvicted && minTimestamp <= t.evictedTimestamp, t.future.mayHaveStored(producer.ID, minTimestamp):
 		return OutcomePossibleDuplicate
 	case mayBeEvicted && (!isFirst || producer.Epoch == 0):
 		return OutcomeProducerExpired
@@ -229,7 +231,9 @@ func (t *recordProducerTable) recordResult(
 func (t *recordProducerTable) evictOldest() {
 	state := t.get(t.oldest)
 	t.evictedID = max(t.evictedID, state.id)
-	t.evictedTimestamp = max(t.evictedTimestamp, state.history.maxTimestamp)
+	if !t.future.addIfAhead(state) {
+		t.evictedTimestamp = max(t.evictedTimestamp, state.history.maxTimestamp)
+	}
 	t.formerTerms.dropOldestTerms(state.id, maxFormerTerms)
 	t.removeOldest()
 }

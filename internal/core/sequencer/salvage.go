@@ -77,6 +77,7 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 // the open segment.
 func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logState, keyWindow time.Duration) {
 	s.isUpgraded, s.producers.recordProducers.isVersion3 = true, true
+	s.producers.recordProducers.future = futureProducers{isEnabled: true, salvagedID: s.producers.recordProducers.evictedID}
 	s.logTime = max(records.LogTime, earlier.logTime)
 	s.settings = Settings{KeyWindow: keyWindow}.ApplyDefaults()
 	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: earlier.history.gaps}

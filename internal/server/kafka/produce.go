@@ -228,7 +228,7 @@ func (s *Server) queueAppend(
 	if err := parsed.Parse(data, options, decompressor); err != nil {
 		return err
 	}
-	if err := checkTimestamps(&parsed.Header().Identity, queue.call.startTime); err != nil {
+	if err := checkTimestamps(state.ClusterVersion(), &parsed.Header().Identity, queue.call.startTime); err != nil {
 		return err
 	}
 	partition := &queue.call.partitions[request.RequestID]

@@ -37,10 +37,10 @@ func (s *Server) initProducerID(
 	return &kmsg.InitProducerIDResponse{ProducerID: s.producerIDs.createID(s.config.Cluster.NodeID())}
 }
 
-// checkTimestamps refuses a timestamp in the far future. After the eviction of its producer, the log could not tell the
-// other producers' new records from retries until that time.
-func checkTimestamps(identity *sequencer.BatchIdentity, now time.Time) error {
-	if identity.MaxTimestamp > uint64(now.Add(sequencer.MaxTimestampLead).UnixMilli()) {
+// checkTimestamps refuses a timestamp in the far future below ids.ClusterVersion4. After the eviction of its producer, a
+// log of that version could not tell the other producers' new records from retries until that time.
+func checkTimestamps(version ids.ClusterVersion, identity *sequencer.BatchIdentity, now time.Time) error {
+	if version < ids.ClusterVersion4 && identity.MaxTimestamp > uint64(now.Add(sequencer.MaxTimestampLead).UnixMilli()) {
 		return fmt.Errorf("a record's timestamp=%d is more than %s after the node's time=%d: %w",
 			identity.MaxTimestamp, sequencer.MaxTimestampLead, now.UnixMilli(), kerr.InvalidTimestamp)
 	}

@@ -27,9 +27,6 @@ func TestInvalidBatchesAreRefusedAndNotStored(t *testing.T) {
 		requireCode(t, kerr.CorruptMessage, b.produce(newProduceRequest(topicName, 0, valid)).ErrorCode)
 		requireCode(t, kerr.InvalidRecord, b.produceBatch(newBatch()).ErrorCode)
 		requireCode(t, kerr.MessageTooLarge, b.produceBatch(newBatch(strings.Repeat("a", 2<<20))).ErrorCode)
-		future := newSequencedBatch(0, 0, "a")
-		future.FirstTimestamp = time.Now().Add(2 * time.Hour).UnixMilli()
-		requireCode(t, kerr.InvalidTimestamp, b.produceBatch(future).ErrorCode)
 		for _, change := range []func(*kmsg.RecordBatch){
 			func(batch *kmsg.RecordBatch) { batch.LastOffsetDelta++ },
 			func(batch *kmsg.RecordBatch) { batch.Records = batch.Records[:len(batch.Records)-1] },
