@@ -9,6 +9,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Sequencer](sequencer.md)
 - [Votes after a restart](votes-after-restart.md)
 - [The model of the voting rule](voting-model.md)
+- [Replicas that vote without their history: the rules and their model](tail-model.md)
+- [The layout of key files](key-files.md)
 - [Restored, absent and damaged data directories](restored-directories.md)
 - [Fencing former owners: deletion and forced recovery](fencing.md)
 - [Finding diverged replicas](divergence.md)
@@ -51,6 +53,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Node-level liveness](liveness.md)
 - [One health classifier](health.md)
 - [Status that cannot look healthy by mistake](visibility.md)
+- [A status that is true](true-status.md)
 
 ## Catalog, placement and scale
 

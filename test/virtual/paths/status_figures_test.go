@@ -11,12 +11,15 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
+var withFaultInjection = virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
+
 func TestStatusNamesLaggingLogsFirst(t *testing.T) {
-	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+	virtual.Run(t, withFaultInjection, func(t *testing.T, c *virtual.Cluster) {
 		for index := range 12 {
 			c.CreateLogs(3, fmt.Sprintf("a-idle-%d", index))
 		}
@@ -89,7 +92,7 @@ func TestSteadyAppendRateIsSteadyInEveryReading(t *testing.T) {
 }
 
 func TestAppendWithAShortTimeoutIsNoMiss(t *testing.T) {
-	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+	virtual.Run(t, withFaultInjection, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, testLog)
 		for _, node := range c.Nodes {
 			faults := &weirv1.Faults{FsyncDelayNanos: new(int64(300 * time.Millisecond))}
