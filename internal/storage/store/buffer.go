@@ -47,6 +47,19 @@ func (b *writeBuffer) add(data []byte) (pageCount int) {
 	return pageCount
 }
 
+// maskLastFrames masks the copy that add has just made of frames, which begin at streamByte.
+func (b *writeBuffer) maskLastFrames(frames []byte, fileSalt salt, streamByte uint64) {
+	for index := uint64(0); fileSalt != noSalt && index < uint64(len(frames)); index += getFrameSize(frames[index:]) {
+		var masked [hashSize]byte
+		copy(masked[:], frames[index:])
+		fileSalt.toggleMask(masked[:], streamByte+index)
+		offset := b.end - uint64(len(frames)) + index
+		if count := uint64(copy(b.getRange(offset, offset+hashSize), masked[:])); count < hashSize {
+			copy(b.getRange(offset+count, offset+hashSize), masked[count:])
+		}
+	}
+}
+
 // copyTo fills destination from offset, which is at least start.
 func (b *writeBuffer) copyTo(destination []byte, offset uint64) {
 	for end := offset + uint64(len(destination)); offset < end; {

@@ -43,7 +43,7 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 		from, err = s.Verify(from, extent.End, make([]byte, size))
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
-			_, err = s.Repair(m.getChunk(slices.Index(m.positions, from), damageFrameCount), extent.End)
+			_, err = s.Repair(Chunk{Start: from, Frames: m.stream[from.Byte:]}, extent.End)
 			require.NoError(t, err)
 			repairCount++
 			require.Less(t, repairCount, 5)
@@ -57,9 +57,9 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 
 // measureFrames returns the length of data, the content of a segment file, without its padding.
 func measureFrames(fileName string, data []byte) int {
-	_, start, _, _ := parseFileName(fileName)
-	end, _, _ := visitFrames(data, start, nil)
-	return int(end.Byte - start.Byte)
+	_, name, _, _ := parseFileName(fileName)
+	end, _, _ := visitFrames(slices.Clone(data), name.start, name.salt, nil)
+	return int(end.Byte - name.start.Byte)
 }
 
 func TestBitFlipIsNeverServed(t *testing.T) {
@@ -162,11 +162,13 @@ func TestFrameEncodingIsStable(t *testing.T) {
 }
 
 func TestUnknownFrameVersion(t *testing.T) {
-	frames := newModel(1, 1).stream
-	frames[40]++
-	binary.LittleEndian.PutUint64(frames, xxh3.Hash(frames[8:]))
-	_, err := Chunk{Frames: frames}.Verify()
-	require.ErrorIs(t, err, ErrVersion)
+	for fieldIndex, value := range map[int]byte{40: formatVersion + 1, 41: byte(kindSeal + 1)} {
+		frames, _ := AppendRecordsFrame(nil, Position{}, Batch{RecordCount: 1}, Progress{})
+		frames[fieldIndex] = value
+		binary.LittleEndian.PutUint64(frames, xxh3.Hash(frames[8:]))
+		_, err := Chunk{Frames: frames}.Verify()
+		require.ErrorIs(t, err, ErrVersion)
+	}
 }
 
 // FuzzStoreFile replaces one file of a store with arbitrary bytes.

@@ -92,8 +92,8 @@ func TestSyncCoversFramesOfKilledProcess(t *testing.T) {
 // TestBlocksOfLostHistoryAreIgnored loses frames whose index blocks survive, and then writes other frames there.
 func TestBlocksOfLostHistoryAreIgnored(t *testing.T) {
 	fs := vfs.NewMemFS()
-	lost := newModel(1, 2)
-	current := newModel(1, 2)
+	lost := newUnsealedModel(1, 2)
+	current := newUnsealedModel(1, 2)
 	lost.extend(2, 18)
 	current.extend(3, 100)
 	options := Options{FS: fs, BlockBytes: 100, BufferBytes: 1 << 20}
@@ -116,7 +116,7 @@ func TestBlocksOfLostHistoryAreIgnored(t *testing.T) {
 
 func TestOpenReadsOnlyTheEndOfTheActiveSegment(t *testing.T) {
 	fs := vfs.NewMemFS()
-	m := newModel(1, 20_000)
+	m := newUnsealedModel(1, 20_000)
 	options := Options{FS: fs, BufferBytes: 64 << 20}
 	_, stores := openStores(t, options, 1)
 	m.writeFrames(t, stores[0], 0, 20_000)

@@ -54,6 +54,7 @@ func (v view) copyFrames(ctx context.Context, class iosched.Class, start Positio
 		err := v.store.directory.options.Scheduler.Run(ctx, class, 2*bulkReadBytes, func() error {
 			frames, end, _, err := v.readFramesInBulk(from, v.end.Byte, buffer, nil)
 			if err == nil {
+				v.salt.toggleMasks(frames, from.Byte)
 				err = destination.writeAt(frames, from.Byte-start.Byte)
 			}
 			from = end
@@ -80,7 +81,7 @@ func (s *Store) insertSegment(v view, start Position, path string) error {
 	if s.isClosed || segmentIndex < 0 || s.truncationCount != v.truncationCount || v.segment.end != v.end {
 		return fmt.Errorf("%s changed during the copy from stream byte %d", v.data.path, start.Byte)
 	}
-	inserted := s.newSegment(start)
+	inserted := s.newSegment(segmentName{start, v.salt})
 	inserted.setEnd(v.end)
 	if err := s.directory.options.FS.Rename(path, inserted.data.path); err != nil {
 		return err

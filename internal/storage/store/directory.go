@@ -38,7 +38,7 @@ type Options struct {
 	Scheduler *iosched.Scheduler
 	// MaxOpenFiles bounds the handles that are kept open between calls. The default is 8,192.
 	MaxOpenFiles int
-	// SegmentBytes is the size at which a new segment begins. The default is 64 MiB.
+	// SegmentBytes is the size at which a new segment of version 1 begins. The default is 64 MiB.
 	SegmentBytes uint64
 	// BlockBytes is the stream length that one index block covers. The default is 256 KiB.
 	BlockBytes uint64
@@ -79,8 +79,8 @@ type Directory struct {
 	runCopies   runCopyTable
 
 	mutex sync.Mutex
-	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.
-	unopened map[ids.LogID]map[uint64][]Position
+	// unopened holds the segments of the stores that are on disk and not open, by log and generation.
+	unopened map[ids.LogID]map[uint64][]segmentName
 }
 
 // OpenDirectory creates options.Path if necessary and lists it. It ignores files that it did not name.
@@ -100,7 +100,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 	d := &Directory{
 		options:  options,
 		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened: map[ids.LogID]map[uint64][]Position{},
+		unopened: map[ids.LogID]map[uint64][]segmentName{},
 		staging:  newStagingPool(options.BufferBytes),
 		spares:   recycledFilePool{fs: options.FS, path: options.Path},
 	}
@@ -111,7 +111,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 	// The previous process may have created files without syncing the directory.
 	d.isDirty.Store(len(fileNames) > 0)
 	for _, fileName := range fileNames {
-		name, start, suffix, ok := parseFileName(fileName)
+		name, segment, suffix, ok := parseFileName(fileName)
 		if !ok {
 			d.spares.adopt(fileName)
 			d.adoptKeyFile(fileName)
@@ -125,7 +125,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 				return nil, err
 			}
 		} else if suffix == dataSuffix {
-			d.addUnopened(name, start)
+			d.addUnopened(name, segment)
 		}
 	}
 	return d, nil
@@ -139,54 +139,71 @@ func (d *Directory) runScheduled(class iosched.Class, sizeBytes int, operation f
 	return d.options.Scheduler.Run(context.Background(), class, int64(sizeBytes), operation)
 }
 
-// getSegmentPath returns the path of a segment's files without their suffix.
-func (d *Directory) getSegmentPath(name Name, start Position) string {
-	return filepath.Join(d.options.Path, fmt.Sprintf("%x-%x-%x-%x-%x-%x",
-		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash))
+// segmentName is the part of a file name that differs between the segments of a store.
+type segmentName struct {
+	start Position
+	salt  salt
 }
 
-func parseFileName(fileName string) (name Name, start Position, suffix string, ok bool) {
+// compareNames orders segments by their start, and a converted file before the one that it replaces.
+func compareNames(a, b segmentName) int {
+	return cmp.Or(compareBytes(a.start, b.start), cmp.Compare(b.salt, a.salt))
+}
+
+func compareBytes(a, b Position) int { return cmp.Compare(a.Byte, b.Byte) }
+
+// getSegmentPath returns the path of a segment's files without their suffix.
+func (d *Directory) getSegmentPath(name Name, segment segmentName) string {
+	start := segment.start
+	stem := fmt.Sprintf("%x-%x-%x-%x-%x-%x",
+		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash)
+	if segment.salt != noSalt {
+		stem += "-" + strconv.FormatUint(uint64(segment.salt), 16)
+	}
+	return filepath.Join(d.options.Path, stem)
+}
+
+func parseFileName(fileName string) (name Name, segment segmentName, suffix string, ok bool) {
 	suffix = filepath.Ext(fileName)
 	texts := strings.Split(strings.TrimSuffix(fileName, suffix), "-")
-	var fields [6]uint64
-	if len(texts) != len(fields) || (suffix != dataSuffix && suffix != blocksSuffix && suffix != sealedSuffix) {
-		return Name{}, Position{}, "", false
+	// The last field is the optional salt.
+	var fields [7]uint64
+	if len(texts) < len(fields)-1 || len(texts) > len(fields) ||
+		(suffix != dataSuffix && suffix != blocksSuffix && suffix != sealedSuffix) {
+		return Name{}, segmentName{}, "", false
 	}
 	for i, text := range texts {
 		var err error
 		fields[i], err = strconv.ParseUint(text, 16, 64)
 		if err != nil {
-			return Name{}, Position{}, "", false
+			return Name{}, segmentName{}, "", false
 		}
 	}
-	return Name{ids.LogID(fields[0]), fields[1]}, Position{
-		fields[2], fields[3], int64(fields[4]), fields[5],
-	}, suffix, true
+	start := Position{fields[2], fields[3], int64(fields[4]), fields[5]}
+	return Name{ids.LogID(fields[0]), fields[1]}, segmentName{start, salt(fields[6])}, suffix, true
 }
 
-func (d *Directory) addUnopened(name Name, start Position) {
+func (d *Directory) addUnopened(name Name, segment segmentName) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.unopened[name.Log] == nil {
-		d.unopened[name.Log] = map[uint64][]Position{}
+		d.unopened[name.Log] = map[uint64][]segmentName{}
 	}
-	d.unopened[name.Log][name.Generation] = append(d.unopened[name.Log][name.Generation], start)
+	d.unopened[name.Log][name.Generation] = append(d.unopened[name.Log][name.Generation], segment)
 }
 
-// takeUnopened transfers a store's segment starts to the caller, in stream order.
-func (d *Directory) takeUnopened(name Name) []Position {
+// takeUnopened transfers a store's segments to the caller, in stream order.
+func (d *Directory) takeUnopened(name Name) []segmentName {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	starts := d.unopened[name.Log][name.Generation]
+	segments := d.unopened[name.Log][name.Generation]
 	delete(d.unopened[name.Log], name.Generation)
 	if len(d.unopened[name.Log]) == 0 {
 		delete(d.unopened, name.Log)
 	}
-	slices.SortFunc(starts, compareBytes)
-	return starts
+	slices.SortFunc(segments, compareNames)
+	return segments
 }
-
-func compareBytes(a, b Position) int { return cmp.Compare(a.Byte, b.Byte) }
 
 // ListLogs returns the logs that have a store on disk which is not open.
 func (d *Directory) ListLogs() []ids.LogID {
@@ -200,8 +217,8 @@ func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	starts := map[uint64]Position{}
-	for generation, segmentStarts := range d.unopened[log] {
-		starts[generation] = slices.MinFunc(segmentStarts, compareBytes)
+	for generation, segments := range d.unopened[log] {
+		starts[generation] = slices.MinFunc(segments, compareNames).start
 	}
 	return starts
 }
@@ -210,8 +227,8 @@ func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
 func (d *Directory) Remove(name Name) error {
 	var err error
 	unopened := &Store{directory: d, name: name}
-	for _, start := range d.takeUnopened(name) {
-		err = errors.Join(err, unopened.newSegment(start).remove())
+	for _, segment := range d.takeUnopened(name) {
+		err = errors.Join(err, unopened.newSegment(segment).remove())
 	}
 	return err
 }

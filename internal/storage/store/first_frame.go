@@ -29,17 +29,17 @@ func (s *Store) isForeignFirstFrame(start Position, header frame) bool {
 // MayFollowForeignFrames reports whether Verify can have reached position through the frames of another log.
 func (s *Store) MayFollowForeignFrames(position Position) bool {
 	v, err := s.getViewAt(position, position)
-	return err == nil && v.start.Byte == 0 && position.Byte > 0 && s.FirstFrameHash() == 0
+	return err == nil && v.start.Byte == 0 && v.salt == noSalt && position.Byte > 0 && s.FirstFrameHash() == 0
 }
 
 // visitStoredFrames is visitFrames for data that was read from s and holds at least one whole frame.
 func (s *segment) visitStoredFrames(data []byte, from Position, visit frameVisitor) (end Position, stopped bool, err error) {
-	if first := frame(data[:getFrameSize(data)]); s.store.isForeignFirstFrame(from, first) {
+	if first := getFirstFrame(data); s.salt == noSalt && s.store.isForeignFirstFrame(from, first) {
 		end = from
 		err = cmp.Or(first.verify(from),
 			fmt.Errorf("%w: first frame has hash=%x, expected %x", ErrCorrupt, first.hash(), s.store.FirstFrameHash()))
 	} else {
-		end, stopped, err = visitFrames(data, from, visit)
+		end, stopped, err = visitFrames(data, from, s.salt, visit)
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", s.data.path, err)
@@ -84,12 +84,12 @@ func (s *Store) RefuseUnlinkedFirstFrames() { s.refusesUnlinkedFirstFrames = tru
 // MayEndInForeignFrames reports whether the stream ends in its first segment, before further data of its files.
 func (s *Store) MayEndInForeignFrames() (bool, error) {
 	s.writeMutex.Lock()
-	start, end, hasUnconnected := s.getActive().start, s.getActive().end, len(s.unconnected) > 0
+	name, end, hasUnconnected := s.getActive().segmentName, s.getActive().end, len(s.unconnected) > 0
 	s.writeMutex.Unlock()
-	if start.Byte > 0 || end.Byte == 0 {
+	if name.start.Byte > 0 || name.salt != noSalt || end.Byte == 0 {
 		return false, nil
 	}
-	hasData, err := s.hasDataAfter(start, end.Byte)
+	hasData, err := s.hasDataAfter(name, end.Byte)
 	return hasData || hasUnconnected, err
 }
 
@@ -105,7 +105,7 @@ func (s *Store) checkFirstFrames(position Position) error {
 		return nil
 	}
 	v, err := s.getViewAt(position, s.Extent().End)
-	if err != nil || v.start.Byte > 0 || v.limit == 0 {
+	if err != nil || v.start.Byte > 0 || v.salt != noSalt || v.limit == 0 {
 		return err
 	}
 	var hash uint64

@@ -7,59 +7,30 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A frame holds one append. All integers are little-endian.
-//
-//	 0  hash            uint64  xxh3 of the rest of the frame
-//	 8  previousHash    uint64  the hash of the previous frame
-//	16  offset          uint64  the offset of the first record
-//	24  timestamp       int64
-//	32  frameSize       uint32  including this header
-//	36  recordCount     uint32
-//	40  version         uint8
-//	41  annotationSize  uint8
-//	42  annotation, then the records
-//
-// Because hash covers previousHash, it is both the frame's checksum and the stream's running hash.
+// docs/storage-format.md has the byte layout of both frame versions. A frame's hash covers its previousHash, so it is both
+// the frame's checksum and the stream's running hash.
 const (
-	frameHeaderSize = 42
-	formatVersion   = 1
+	frameVersion1 = 1
+	formatVersion = 2
+	// frameHeaderSize is the header of version 1, which has the fields that both versions share.
+	frameHeaderSize    = 42
+	version2HeaderSize = 72
+	hashSize           = 8
 
 	// MaxAnnotationSize is the largest Batch.Annotation.
 	MaxAnnotationSize = 255
 )
 
-// Batch is the content of one frame.
-type Batch struct {
-	// Timestamp must not be lower than that of the previous batch.
-	Timestamp int64
-	// RecordCount must be positive.
-	RecordCount uint32
-	// Records is in the encoding of package record.
-	Records []byte
-	// Annotation is optional and opaque. It is indexed, so that ScanAnnotations need not read the records.
-	Annotation []byte
-}
+// frameKind says what the body of a frame is. Kind 4 is reserved for a compressed batch.
+type frameKind uint8
 
-// AppendFrame appends the frame that holds batch at position start to buffer, and returns the frame's end.
-func AppendFrame(buffer []byte, start Position, batch Batch) ([]byte, Position) {
-	if batch.RecordCount == 0 || len(batch.Annotation) > MaxAnnotationSize || batch.Timestamp < start.Timestamp {
-		panic(fmt.Sprintf("invalid batch: recordCount=%d annotationSize=%d timestamp=%d start=%+v",
-			batch.RecordCount, len(batch.Annotation), batch.Timestamp, start))
-	}
-	index := len(buffer)
-	buffer = binary.LittleEndian.AppendUint64(buffer, 0)
-	buffer = binary.LittleEndian.AppendUint64(buffer, start.Hash)
-	buffer = binary.LittleEndian.AppendUint64(buffer, start.Offset)
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(batch.Timestamp))
-	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(frameHeaderSize+len(batch.Annotation)+len(batch.Records)))
-	buffer = binary.LittleEndian.AppendUint32(buffer, batch.RecordCount)
-	buffer = append(buffer, formatVersion, byte(len(batch.Annotation)))
-	buffer = append(append(buffer, batch.Annotation...), batch.Records...)
-	binary.LittleEndian.PutUint64(buffer[index:], xxh3.Hash(buffer[index+8:]))
-	return buffer, frame(buffer[index:]).end(start)
-}
+const (
+	kindRecords frameKind = 1 + iota
+	kindHeader
+	kindSeal
+)
 
-// frame is the bytes of exactly one frame.
+// frame is the bytes of exactly one frame, without a mask.
 type frame []byte
 
 func (f frame) hash() uint64         { return binary.LittleEndian.Uint64(f) }
@@ -67,17 +38,59 @@ func (f frame) previousHash() uint64 { return binary.LittleEndian.Uint64(f[8:]) 
 func (f frame) offset() uint64       { return binary.LittleEndian.Uint64(f[16:]) }
 func (f frame) timestamp() int64     { return int64(binary.LittleEndian.Uint64(f[24:])) }
 func (f frame) recordCount() uint32  { return binary.LittleEndian.Uint32(f[36:]) }
-func (f frame) annotation() []byte   { return f[frameHeaderSize : frameHeaderSize+int(f[41])] }
-func (f frame) records() []byte      { return f[frameHeaderSize+int(f[41]):] }
+func (f frame) version() uint8       { return f[40] }
+func (f frame) isVersion1() bool     { return f.version() <= frameVersion1 }
+func (f frame) annotation() []byte   { return f[f.headerSize():f.bodyStart()] }
+func (f frame) body() []byte         { return f[f.bodyStart():] }
+
+func (f frame) kind() frameKind {
+	if f.isVersion1() {
+		return kindRecords
+	}
+	return frameKind(f[41])
+}
+
+func (f frame) headerSize() int {
+	if f.isVersion1() {
+		return frameHeaderSize
+	}
+	return version2HeaderSize
+}
+
+func (f frame) bodyStart() int {
+	if f.isVersion1() {
+		return frameHeaderSize + int(f[41])
+	}
+	return version2HeaderSize + int(binary.LittleEndian.Uint16(f[42:]))
+}
+
+// records is empty for a header or a seal.
+func (f frame) records() []byte {
+	if f.kind() != kindRecords {
+		return nil
+	}
+	return f.body()
+}
+
+// endOffset returns the offset after those that f occupies.
+func (f frame) endOffset() uint64 {
+	if f.isVersion1() {
+		return f.offset() + uint64(f.recordCount())
+	}
+	return f.offset() + uint64(binary.LittleEndian.Uint32(f[44:]))
+}
+
+// progress is zero for version 1.
+func (f frame) progress() Progress {
+	if f.isVersion1() {
+		return Progress{}
+	}
+	return Progress{LogTime: int64(binary.LittleEndian.Uint64(f[56:])), TotalBytes: binary.LittleEndian.Uint64(f[64:])}
+}
 
 // end returns the position after f, given the position before it.
 func (f frame) end(start Position) Position {
-	return Position{
-		Byte:      start.Byte + uint64(len(f)),
-		Offset:    start.Offset + uint64(f.recordCount()),
-		Timestamp: f.timestamp(),
-		Hash:      f.hash(),
-	}
+	return Position{Byte: start.Byte + uint64(len(f)), Offset: f.endOffset(), Timestamp: f.timestamp(), Hash: f.hash()}
 }
 
 // computeUnverifiedEnd is end for the header of a damaged frame. It keeps start.Timestamp, as a lower bound.
@@ -96,25 +109,54 @@ func getFrameSize(buffer []byte) uint64 {
 	return max(uint64(binary.LittleEndian.Uint32(buffer[32:])), frameHeaderSize)
 }
 
-// verifyChecksum checks f by itself. f holds at least a header.
+// getFirstFrame requires that buffer begins with a whole frame.
+func getFirstFrame(buffer []byte) frame { return buffer[:getFrameSize(buffer)] }
+
+// computeHash returns the hash that f must have, or false if f is too short for its own header. From version 2 on, f may
+// end before its body.
+func (f frame) computeHash() (hash uint64, isComplete bool) {
+	if len(f) < f.headerSize() || len(f) < f.bodyStart() {
+		return 0, false
+	} else if f.isVersion1() {
+		return xxh3.Hash(f[hashSize:]), true
+	}
+	return xxh3.Hash(f[hashSize:f.bodyStart()]), true
+}
+
+// verifyChecksum checks f by itself. f holds at least frameHeaderSize bytes.
 func (f frame) verifyChecksum() error {
+	hash, isComplete := f.computeHash()
 	switch {
-	case xxh3.Hash(f[8:]) != f.hash():
+	case !isComplete || hash != f.hash():
 		return fmt.Errorf("%w: frame checksum mismatch", ErrCorrupt)
-	case f[40] != formatVersion:
-		return fmt.Errorf("%w: frame has version %d, expected %d", ErrVersion, f[40], formatVersion)
-	case frameHeaderSize+int(f[41]) > len(f) || f.recordCount() == 0:
-		return fmt.Errorf("%w: frame has annotationSize=%d recordCount=%d", ErrCorrupt, f[41], f.recordCount())
+	case f.version() < frameVersion1 || f.version() > formatVersion:
+		return fmt.Errorf("%w: frame has version %d, expected at most %d", ErrVersion, f.version(), formatVersion)
+	case f.kind() < kindRecords || f.kind() > kindSeal || len(f.annotation()) > MaxAnnotationSize:
+		return fmt.Errorf("%w: frame has kind=%d annotationSize=%d", ErrVersion, f.kind(), len(f.annotation()))
+	case !f.isVersion1() && xxh3.Hash(f.body()) != binary.LittleEndian.Uint64(f[48:]):
+		return fmt.Errorf("%w: frame body checksum mismatch", ErrCorrupt)
+	case !f.hasValidCounts():
+		return fmt.Errorf("%w: frame has kind=%d recordCount=%d offset=%d endOffset=%d bodySize=%d",
+			ErrCorrupt, f.kind(), f.recordCount(), f.offset(), f.endOffset(), len(f.body()))
 	}
 	return nil
 }
 
-// verify checks f and that it continues the stream at start.
+func (f frame) hasValidCounts() bool {
+	if f.kind() == kindRecords {
+		return f.recordCount() > 0 && f.endOffset() > f.offset() && f.endOffset()-f.offset() >= uint64(f.recordCount())
+	}
+	return f.recordCount() == 0 && f.endOffset() == f.offset() &&
+		(len(f.body()) >= sealFieldsSize || (f.kind() == kindHeader && len(f.body()) >= segmentIDSize))
+}
+
+// verify checks f and that it continues the stream at start. Only the records of version 2 may follow a gap in the offsets.
 func (f frame) verify(start Position) error {
 	if err := f.verifyChecksum(); err != nil {
 		return fmt.Errorf("stream byte %d: %w", start.Byte, err)
 	}
-	if f.previousHash() != start.Hash || f.offset() != start.Offset || f.timestamp() < start.Timestamp {
+	hasValidOffset := f.offset() == start.Offset || (f.offset() > start.Offset && !f.isVersion1() && f.kind() == kindRecords)
+	if f.previousHash() != start.Hash || !hasValidOffset || f.timestamp() < start.Timestamp {
 		return fmt.Errorf("%w: frame with offset=%d previousHash=%x does not continue position %+v",
 			ErrCorrupt, f.offset(), f.previousHash(), start)
 	}
@@ -124,15 +166,13 @@ func (f frame) verify(start Position) error {
 // frameVisitor receives a verified frame and its start. It returns false to stop before that frame.
 type frameVisitor func(start Position, f frame) bool
 
-// visitFrames verifies and visits the whole frames at the beginning of buffer, which begins at start. It
-// returns the position of the first frame that is incomplete, invalid or refused by visit. visit may be nil.
-func visitFrames(buffer []byte, start Position, visit frameVisitor) (end Position, stopped bool, err error) {
-	for {
-		size := getFrameSize(buffer)
-		if size > uint64(len(buffer)) {
-			return start, false, nil
-		}
-		f := frame(buffer[:size])
+// visitFrames removes the mask of fileSalt from the whole frames at the beginning of buffer, which begins at start, and
+// verifies and visits them. It returns the position of the first frame that is incomplete, invalid or refused by visit.
+// visit may be nil.
+func visitFrames(buffer []byte, start Position, fileSalt salt, visit frameVisitor) (end Position, stopped bool, err error) {
+	for getFrameSize(buffer) <= uint64(len(buffer)) {
+		f := getFirstFrame(buffer)
+		fileSalt.toggleMask(f, start.Byte)
 		if err := f.verify(start); err != nil {
 			return start, false, err
 		}
@@ -140,8 +180,9 @@ func visitFrames(buffer []byte, start Position, visit frameVisitor) (end Positio
 			return start, true, nil
 		}
 		start = f.end(start)
-		buffer = buffer[size:]
+		buffer = buffer[len(f):]
 	}
+	return start, false, nil
 }
 
 // Verify checks that c.Frames is a run of whole, valid frames from c.Start, and returns its end.
@@ -149,7 +190,7 @@ func (c Chunk) Verify() (Position, error) {
 	if c.isVerified && c.End.Byte-c.Start.Byte == uint64(len(c.Frames)) {
 		return c.End, nil
 	}
-	end, _, err := visitFrames(c.Frames, c.Start, nil)
+	end, _, err := visitFrames(c.Frames, c.Start, noSalt, nil)
 	if err == nil && end.Byte-c.Start.Byte != uint64(len(c.Frames)) {
 		err = fmt.Errorf("%w: chunk ends inside the frame at stream byte %d", ErrCorrupt, end.Byte)
 	}

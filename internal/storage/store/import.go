@@ -12,7 +12,7 @@ const minInPlaceBytes = 64 << 10
 
 // Import is WriteVerified followed by Flush, for frames that no WAL holds. Large chunks go to the disk without a
 // copy if the address of chunk.Frames is congruent to their file offset modulo vfs.BlockBytes. Otherwise Import
-// moves them by less than a block within cap(chunk.Frames), if that has room.
+// moves them by less than a block within cap(chunk.Frames), if that has room. It may change chunk.Frames.
 func (s *Store) Import(chunk Chunk, end Position) error {
 	s.unmarkedImportBytes.Add(uint64(len(chunk.Frames)))
 	if isWritten, err := s.writeInPlace(chunk); isWritten || err != nil {
@@ -27,7 +27,7 @@ func (s *Store) Import(chunk Chunk, end Position) error {
 	return s.Flush()
 }
 
-// SegmentBytes returns the size from which the next write begins a new segment.
+// SegmentBytes returns the size from which the next frame of version 1 begins a new segment.
 func (d *Directory) SegmentBytes() uint64 { return d.options.SegmentBytes }
 
 // SegmentStartByte returns the stream position of the active segment, from which file offsets count.
@@ -47,14 +47,21 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	if s.isClosed || chunk.Start != s.getActive().end || s.BufferedBytes() > 0 || len(s.unconnected) > 0 {
 		return false, nil
 	}
-	s.maybeBeginSegment()
+	sizeBytes, isSealed := measureSegmentFrames(chunk.Frames)
+	if sizeBytes < len(chunk.Frames) {
+		return false, nil
+	}
+	if err := s.prepareSegment(getFirstFrame(chunk.Frames)); err != nil {
+		return false, err
+	}
 	active := s.getActive()
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	frames := vfs.AlignToOffset(chunk.Frames, int64(active.buffer.end))
+	active.salt.toggleMasks(frames, chunk.Start.Byte)
 	// Indexing takes a quarter of the time of the write, so the disk never waits for that goroutine to be scheduled.
 	indexed := make(chan indexTail, 1)
-	go func() { indexed <- s.extendIndex(frames) }()
+	go func() { indexed <- s.extendIndex(frames, active.salt) }()
 	err = active.appendInPlace(frames)
 	tail := <-indexed
 	if err != nil {
@@ -68,6 +75,9 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	s.flushedEnd = active.end
 	s.mutex.Unlock()
 	s.maybeWriteBlock()
+	if isSealed {
+		s.beginSegment()
+	}
 	return true, nil
 }
 

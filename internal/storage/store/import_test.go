@@ -68,7 +68,7 @@ func TestImportAtAnyAlignment(t *testing.T) {
 
 func TestLargeImportWritesWithoutBuffering(t *testing.T) {
 	fs := vfs.NewMemFS()
-	m := newModel(1, 1000)
+	m := newUnsealedModel(1, 1000)
 	_, s := openStore(t, fs, Extent{})
 	fs.SetHook(func(vfs.Operation, string) error {
 		require.Zero(t, s.BufferedBytes())
@@ -76,5 +76,6 @@ func TestLargeImportWritesWithoutBuffering(t *testing.T) {
 	})
 	frames := append(vfs.NewAlignedBuffer(len(m.stream) + vfs.BlockBytes)[:0], m.stream...)
 	require.NoError(t, s.Import(Chunk{Frames: frames}, m.getEnd()))
-	require.Equal(t, m.stream, frames)
+	s.getActive().salt.toggleMasks(frames, 0)
+	require.Equal(t, m.stream, frames, "the frames were moved")
 }

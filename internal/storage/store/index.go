@@ -3,6 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,6 +17,9 @@ const (
 	blockHeaderSize = 16
 	// annotationHeaderSize covers an annotation's record offset and its size.
 	annotationHeaderSize = 9
+	// Version 2 of an index block adds a blockSummary for each start. It is used for frames of version 2.
+	blockVersion1, blockVersion = 1, 2
+	blockSummarySize            = 24
 )
 
 // keyEntry holds a 32-bit key hash in its high half and, in its low half, the distance in bytes from the
@@ -29,11 +34,23 @@ func hashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 func (k keyEntry) keyHash() uint32    { return uint32(k >> 32) }
 func (k keyEntry) fileOffset() uint64 { return uint64(uint32(k)) }
 
+// blockSummary has the values by which a search selects a block.
+type blockSummary struct {
+	// first is the progress of the block's first frame.
+	first Progress
+	// maxEventTime is the highest record.Stored.EventTime.
+	maxEventTime int64
+}
+
 // index describes a run of frames within one segment: one block or several consecutive blocks.
 type index struct {
 	// starts holds the start of each block.
 	starts []Position
 	end    Position
+	// summaries describes all blocks but the last, whose summary still changes while readers hold copies of the slices.
+	summaries   []blockSummary
+	lastSummary blockSummary
+	hasVersion2 bool
 	// keys is in stream order.
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
@@ -55,37 +72,71 @@ func newFilteredIndex(start Position, isNeeded func(section int) bool) *index {
 	return x
 }
 
+func (x *index) addStart(start Position, summary blockSummary) {
+	if len(x.starts) > 0 {
+		x.summaries = append(x.summaries, x.lastSummary)
+	}
+	x.starts = append(x.starts, start)
+	x.lastSummary = summary
+}
+
+func (x *index) getSummary(blockIndex int) blockSummary {
+	if blockIndex < len(x.summaries) {
+		return x.summaries[blockIndex]
+	}
+	return x.lastSummary
+}
+
+func (x *index) getBlockEnd(blockIndex int) Position {
+	if blockIndex+1 < len(x.starts) {
+		return x.starts[blockIndex+1]
+	}
+	return x.end
+}
+
 // addFrame indexes the frame at start in the segment that begins at stream byte segmentByte, and reports whether
 // the frame begins a block.
 func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame) (isBlockStart bool) {
 	isBlockStart = len(x.starts) == 0 || start.Byte-x.starts[len(x.starts)-1].Byte >= blockBytes
 	if isBlockStart {
-		x.starts = append(x.starts, start)
+		x.addStart(start, blockSummary{first: f.progress(), maxEventTime: math.MinInt64})
 	}
 	x.end = f.end(start)
+	x.hasVersion2 = !f.isVersion1()
 	for records := record.NewIterator(f.records()); records.Next(); {
+		x.lastSummary.maxEventTime = max(x.lastSummary.maxEventTime, records.EventTime(x.end.Timestamp))
 		if key := records.Key(); len(key) > 0 {
 			x.keys = append(x.keys, keyEntry(hashKey(key))<<32|keyEntry((start.Byte-segmentByte)%keyOffsetModulus))
 		}
 	}
 	if annotation := f.annotation(); len(annotation) > 0 {
-		x.annotations = binary.LittleEndian.AppendUint64(x.annotations, start.Offset)
+		x.annotations = binary.LittleEndian.AppendUint64(x.annotations, f.offset())
 		x.annotations = append(append(x.annotations, byte(len(annotation))), annotation...)
 	}
 	return isBlockStart
 }
 
-// appendBlock appends the encoding of x to buffer: a header, starts, end, keys, annotations, a checksum.
+// appendBlock appends the encoding of x to buffer: a header, starts, end, summaries, keys, annotations, a checksum.
 func appendBlock(buffer []byte, x *index) []byte {
 	first := len(buffer)
 	size := blockHeaderSize + (len(x.starts)+1)*PositionSize + 8*len(x.keys) + len(x.annotations) + checksumSize
-	for _, field := range [...]int{size, formatVersion, len(x.starts), len(x.keys)} {
+	version := blockVersion1
+	if x.hasVersion2 {
+		version, size = blockVersion, size+len(x.starts)*blockSummarySize
+	}
+	for _, field := range [...]int{size, version, len(x.starts), len(x.keys)} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(field))
 	}
 	for _, start := range x.starts {
 		buffer = AppendPosition(buffer, start)
 	}
 	buffer = AppendPosition(buffer, x.end)
+	for i := 0; x.hasVersion2 && i < len(x.starts); i++ {
+		summary := x.getSummary(i)
+		for _, field := range [...]uint64{uint64(summary.first.LogTime), summary.first.TotalBytes, uint64(summary.maxEventTime)} {
+			buffer = binary.LittleEndian.AppendUint64(buffer, field)
+		}
+	}
 	buffer = append(appendKeys(buffer, x.keys), x.annotations...)
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer[first:]))
 }
@@ -100,21 +151,33 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 	getField := func(i int) uint64 { return uint64(binary.LittleEndian.Uint32(buffer[4*i:])) }
 	size := getField(0)
 	startCount := getField(2)
-	keysAt := blockHeaderSize + (startCount+1)*PositionSize
+	summariesAt := blockHeaderSize + (startCount+1)*PositionSize
+	keysAt := summariesAt
+	hasVersion2 := getField(1) == blockVersion
+	if hasVersion2 {
+		keysAt += startCount * blockSummarySize
+	}
 	annotationsAt := keysAt + 8*getField(3)
-	if getField(1) != formatVersion || startCount == 0 || size > uint64(len(buffer)) ||
+	if (getField(1) != blockVersion1 && !hasVersion2) || startCount == 0 || size > uint64(len(buffer)) ||
 		annotationsAt+checksumSize > size {
 		return 0
 	}
 	body := buffer[:size-checksumSize]
-	end := getPosition(body[keysAt-PositionSize:])
+	end := getPosition(body[summariesAt-PositionSize:])
 	if xxh3.Hash(body) != binary.LittleEndian.Uint64(buffer[len(body):]) ||
 		getPosition(body[blockHeaderSize:]) != x.end || end.Byte > limit {
 		return 0
 	}
 	for i := range startCount {
-		x.starts = append(x.starts, getPosition(body[blockHeaderSize+i*PositionSize:]))
+		positions := body[blockHeaderSize+i*PositionSize:]
+		// In version 1, the event time of a record is its timestamp.
+		summary := blockSummary{maxEventTime: getPosition(positions[PositionSize:]).Timestamp / int64(time.Millisecond)}
+		if hasVersion2 {
+			summary = decodeBlockSummary(body[summariesAt+i*blockSummarySize:])
+		}
+		x.addStart(getPosition(positions), summary)
 	}
+	x.hasVersion2 = hasVersion2
 	x.end = end
 	x.decodedBytes += size
 	x.addKeys(body[keysAt:annotationsAt])
@@ -122,6 +185,13 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 		x.annotations = append(x.annotations, body[annotationsAt:]...)
 	}
 	return int(size)
+}
+
+func decodeBlockSummary(encoded []byte) blockSummary {
+	return blockSummary{
+		first:        Progress{LogTime: int64(binary.LittleEndian.Uint64(encoded)), TotalBytes: binary.LittleEndian.Uint64(encoded[8:])},
+		maxEventTime: int64(binary.LittleEndian.Uint64(encoded[16:])),
+	}
 }
 
 // addBlocks calls addBlock for the consecutive blocks of buffer, until it adds nothing.

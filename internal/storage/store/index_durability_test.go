@@ -37,7 +37,7 @@ func requireDurableIndex(t *testing.T, fs *vfs.MemFS, s *Store, extent Extent) {
 }
 
 func TestIndexSurvivesAPowerLossAfterASeal(t *testing.T) {
-	fs, s := writeIndexedFrames(t, newModel(1, indexedFrameCount))
+	fs, s := writeIndexedFrames(t, newUnsealedModel(1, indexedFrameCount))
 	extent := s.Extent()
 	requireDurableIndex(t, fs, s, extent)
 	s.EndSegmentAt(extent.End)
@@ -49,7 +49,7 @@ func TestIndexSurvivesAPowerLossAfterASeal(t *testing.T) {
 }
 
 func TestIndexSurvivesAFailedSyncOfTheSealedIndex(t *testing.T) {
-	fs, s := writeIndexedFrames(t, newModel(1, indexedFrameCount))
+	fs, s := writeIndexedFrames(t, newUnsealedModel(1, indexedFrameCount))
 	fs.SetHook(func(operation vfs.Operation, path string) error {
 		if operation == vfs.OpSync && strings.HasSuffix(path, sealedSuffix) {
 			return syscall.EIO
@@ -64,7 +64,7 @@ func TestIndexSurvivesAFailedSyncOfTheSealedIndex(t *testing.T) {
 }
 
 func TestIndexSurvivesAPowerLossAfterTheFirstBlockSinceARestart(t *testing.T) {
-	m := newModel(1, 2*indexedFrameCount)
+	m := newUnsealedModel(1, 2*indexedFrameCount)
 	fs, s := writeIndexedFrames(t, m)
 	extent := s.Extent()
 	fs = fs.CrashClone(nil)

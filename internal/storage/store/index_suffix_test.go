@@ -38,7 +38,7 @@ func TestOnlyLookupsThatReachUnindexedDamageFail(t *testing.T) {
 	const frameCount = 100
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		m := newModel(seed, 4*frameCount)
+		m := newUnsealedModel(seed, 4*frameCount)
 		fs := vfs.NewMemFS()
 		s, _ := openCountedStore(t, fs, Extent{})
 		m.writeFrames(t, s, 0, frameCount)

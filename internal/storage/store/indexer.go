@@ -41,18 +41,20 @@ type indexTail struct {
 	firstFrameHash uint64
 }
 
-// extendIndex returns the active segment's index with frames at its end, and leaves the store unchanged. It requires
-// writeMutex.
-func (s *Store) extendIndex(frames []byte) indexTail {
+// extendIndex returns the active segment's index with frames at its end, and leaves the store unchanged. frames have
+// the masks of fileSalt. It requires writeMutex.
+func (s *Store) extendIndex(frames []byte, fileSalt salt) indexTail {
 	active := s.getActive()
 	blockBytes := s.directory.options.BlockBytes
 	t := indexTail{recent: active.recent, marks: s.marks, fineMarkCount: s.indexer.fineMarkCount}
 	for start := active.end; len(frames) > 0; start = t.recent.end {
-		f := frame(frames[:getFrameSize(frames)])
+		f := getFirstFrame(frames)
+		isBlockStart := t.recent.addFrame(active.start.Byte, blockBytes, start, f)
+		t.recent.end.Hash ^= fileSalt.computeMask(start.Byte)
 		if start.Byte == 0 {
-			t.firstFrameHash = f.hash()
+			t.firstFrameHash = t.recent.end.Hash
 		}
-		if t.recent.addFrame(active.start.Byte, blockBytes, start, f) {
+		if isBlockStart {
 			// Clip makes append copy, so that the marks which readers hold are never overwritten.
 			t.marks = append(slices.Clip(t.marks[:len(t.marks)-t.fineMarkCount]), start)
 			t.fineMarkCount = 0
@@ -150,7 +152,10 @@ func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (
 }
 
 func (v view) addRecentIndex(x *index) {
-	x.starts = append(x.starts, v.recent.starts...)
+	for i, start := range v.recent.starts {
+		x.addStart(start, v.recent.getSummary(i))
+	}
+	x.hasVersion2 = x.hasVersion2 || v.recent.hasVersion2
 	x.end = v.end
 	for _, key := range v.recent.keys {
 		x.addKey(key)

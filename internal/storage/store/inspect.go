@@ -7,11 +7,12 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-// listUnopened returns the segment starts of a store that is not open, in stream order.
-func (d *Directory) listUnopened(name Name) []Position {
+// listUnopened returns the segments of a store that is not open, in stream order.
+func (d *Directory) listUnopened(name Name) []segmentName {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.SortedFunc(slices.Values(d.unopened[name.Log][name.Generation]), compareBytes)
+	return slices.CompactFunc(slices.SortedFunc(slices.Values(d.unopened[name.Log][name.Generation]), compareNames),
+		func(a, b segmentName) bool { return a.start == b.start })
 }
 
 // FindExtent returns an extent for a store that is not open and whose checkpoint is lost. It ends early in the
@@ -23,19 +24,19 @@ func (d *Directory) FindExtent(name Name) (Extent, error) {
 	}
 	unopened := &Store{directory: d, name: name}
 	for _, start := range slices.Backward(starts) {
-		runs, err := unopened.listRuns(start, start)
+		runs, err := unopened.listRuns(start, start.start)
 		if err != nil {
 			return Extent{}, err
 		} else if len(runs) == 0 {
 			continue
 		}
-		extent := Extent{Start: starts[0], End: start}
-		if last := runs[len(runs)-1]; last.Start != start {
+		extent := Extent{Start: starts[0].start, End: start.start}
+		if last := runs[len(runs)-1]; last.Start != start.start {
 			extent.End, err = unopened.findFirstFrameEnd(last)
 		}
 		return extent, err
 	}
-	return Extent{Start: starts[0], End: starts[0]}, nil
+	return Extent{Start: starts[0].start, End: starts[0].start}, nil
 }
 
 // FindSealedExtent returns the extent of a store that is not open up to the end of its last sealed segment, which was
@@ -48,13 +49,13 @@ func (d *Directory) FindSealedExtent(name Name) (Extent, error) {
 	unopened := &Store{directory: d, name: name}
 	for index, end := range slices.Backward(starts[1:]) {
 		previous := unopened.newSegment(starts[index])
-		isSealed := previous.isSealedAt(end)
+		isSealed := previous.isSealedAt(end.start)
 		previous.close()
 		if isSealed {
-			return Extent{Start: starts[0], End: end}, nil
+			return Extent{Start: starts[0].start, End: end.start}, nil
 		}
 	}
-	return Extent{Start: starts[0], End: starts[0]}, nil
+	return Extent{Start: starts[0].start, End: starts[0].start}, nil
 }
 
 // HasDataAfter reports whether the files of a store that is not open show any write beyond stream byte endByte, other
@@ -69,7 +70,7 @@ func (d *Directory) HasDataAfter(name Name, endByte uint64) (bool, error) {
 }
 
 // hasDataAfter is Directory.HasDataAfter for the last segment, which begins at lastStart.
-func (s *Store) hasDataAfter(lastStart Position, endByte uint64) (bool, error) {
+func (s *Store) hasDataAfter(lastStart segmentName, endByte uint64) (bool, error) {
 	last, fileEnd, err := s.openSegmentFile(lastStart)
 	defer last.close()
 	if err != nil {

@@ -59,7 +59,8 @@ func (s *segment) isLastBlock(lastBlock []byte, end Position) bool {
 // restoreLastBlock undoes what a torn write did to the block that holds durable. The next sync makes that durable, and
 // until then the checkpoint keeps lastBlock.
 func (s *segment) restoreLastBlock(durable Position, fileEnd uint64, lastBlock []byte) error {
-	if len(lastBlock) == 0 || !s.isLastBlock(lastBlock, durable) {
+	// The copy may be that of the file before its conversion, and nothing is appended after it.
+	if len(lastBlock) == 0 || s.salt.isConverted() || !s.isLastBlock(lastBlock, durable) {
 		return nil
 	}
 	blockStart := vfs.AlignDown(durable.Byte - s.start.Byte)

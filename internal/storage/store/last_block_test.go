@@ -27,7 +27,7 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 		return s
 	}
 	fs := vfs.NewMemFS()
-	m := newModel(1, 160)
+	m := newUnsealedModel(1, 160)
 	random := rand.New(rand.NewPCG(1, 3))
 	s := openCheckpoint(fs, checkpoint{})
 	m.writeFrames(t, s, 0, 20)

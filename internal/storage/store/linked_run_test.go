@@ -155,7 +155,7 @@ func TestIntactKeyIsFoundAfterARestartWithAnUnindexedDamagedFrame(t *testing.T) 
 }
 
 func TestIntactRecordsAroundAnUnreadableSectorAreReadable(t *testing.T) {
-	m := newModel(1, 200)
+	m := newVersion1Model(1, 200)
 	for blockStart := uint64(0); blockStart < m.getEnd().Byte; blockStart += vfs.BlockBytes {
 		s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
 		fs := s.directory.options.FS.(*vfs.MemFS)

@@ -16,7 +16,7 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 	options := Options{FS: vfs.OS, Path: t.TempDir()}
 	directory, err := OpenDirectory(options)
 	require.NoError(t, err)
-	path := directory.getSegmentPath(testName, Position{})
+	path := directory.getSegmentPath(testName, segmentName{})
 	file, err := os.Create(path + dataSuffix)
 	require.NoError(t, err)
 	// The position's 33rd bit must not reach the hash.
@@ -36,7 +36,7 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 	addFrame(Position{Byte: 1<<32 + 8, Offset: 100, Hash: 1}, key)
 	require.NoError(t, file.Close())
 	require.NoError(t, vfs.WriteFile(vfs.OS, path+sealedSuffix, encodeSealedIndex(Position{}, &x)))
-	require.NoError(t, vfs.WriteFile(vfs.OS, directory.getSegmentPath(testName, x.end)+dataSuffix, nil))
+	require.NoError(t, vfs.WriteFile(vfs.OS, directory.getSegmentPath(testName, segmentName{start: x.end})+dataSuffix, nil))
 	directory.Close()
 
 	directory, err = OpenDirectory(options)

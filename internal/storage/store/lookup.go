@@ -125,10 +125,13 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 		if err != nil {
 			return nil, err
 		}
-		limit, err = s.findFrameEnd(start, limit)
+		for start.Offset < query.Until && err == nil {
+			start, err = s.findFrameEnd(start, limit)
+		}
 		if err != nil {
 			return nil, err
 		}
+		limit = start
 	}
 	search := keySearch{collector: collector{Query: query}, store: s, key: key}
 	searchErr := s.visitSegments(query.From, limit, search.searchSegment)

@@ -9,13 +9,14 @@ import (
 )
 
 // PlanTrim returns the start of the segment that holds firstOffset, for a checkpoint's Extent. If that is
-// the active segment, it begins another, so that a quiet log's space is reclaimed by a later trim.
+// the active segment, it begins another, so that a quiet log's space is reclaimed by a later trim. A segment of version 2
+// ends with its seal instead, unless all its records have expired.
 func (s *Store) PlanTrim(firstOffset uint64) Position {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	active := s.getActive()
-	isWorthwhile := active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes ||
-		firstOffset >= active.end.Offset
+	isWorthwhile := firstOffset >= active.end.Offset ||
+		(!active.salt.hasVersion2() && active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes)
 	if firstOffset > active.start.Offset && isWorthwhile && !s.isClosed {
 		s.beginSegment()
 	}
@@ -119,7 +120,9 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	}
 	size := end.Byte - chunk.Start.Byte
 	current.lastBlock = nil
-	if err := current.data.overwriteBlocks(chunk.Frames[:size], chunk.Start.Byte-current.start.Byte); err != nil {
+	frames := slices.Clone(chunk.Frames[:size])
+	current.salt.toggleMasks(frames, chunk.Start.Byte)
+	if err := current.data.overwriteBlocks(frames, chunk.Start.Byte-current.start.Byte); err != nil {
 		return 0, err
 	}
 	s.directory.isDirty.Store(true)
@@ -135,7 +138,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 // findRepairEnd returns the end of the frames of chunk that replace damaged ones. It returns ErrDiverged if they reach
 // the end of the view at another position than the stored frames did.
 func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
-	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, _ frame) bool {
+	end, _, err := visitFrames(chunk.Frames, chunk.Start, noSalt, func(start Position, _ frame) bool {
 		return start.Byte < v.limit && (start == chunk.Start || !v.hasIntactFrame(start))
 	})
 	switch {

@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	testPath     = "/store"
-	testKeyCount = 7
+	testPath         = "/store"
+	testKeyCount     = 7
+	testSegmentBytes = 4096
 )
 
 var testName = Name{Log: 2}
@@ -27,18 +28,67 @@ var testName = Name{Log: 2}
 // model is a random stream together with the answers that a store must give for it.
 type model struct {
 	stream []byte
-	// positions[i] is the start of frame i. The last one is the end of the stream.
+	// positions[i] is the start of append i, which may have a header before its records and a seal after them. The last
+	// one is the end of the stream.
 	positions   []Position
 	records     []record.Stored
 	annotations [][]byte
+	// boundaries has the end of each frame of version 2.
+	boundaries []Boundary
+
+	// upgradeIndex is the first append with version 2, and segmentBytes the size at which it seals a segment.
+	upgradeIndex int
+	segmentBytes uint64
+	// segment is valid while isSegmentOpen is true.
+	segment       SegmentID
+	isSegmentOpen bool
+	progress      Progress
 }
 
 func getTestKey(number int) []byte { return fmt.Appendf(nil, "key-%d", number) }
 
+// newModel returns a stream that changes to version 2 after 0, 25 or 50 appends, depending on seed.
 func newModel(seed uint64, frameCount int) *model {
-	m := &model{positions: []Position{{}}}
+	return newUpgradedModel(seed, frameCount, int(seed%3)*25, testSegmentBytes)
+}
+
+func newVersion1Model(seed uint64, frameCount int) *model {
+	return newUpgradedModel(seed, frameCount, math.MaxInt, 0)
+}
+
+// newUnsealedModel returns one segment of version 2.
+func newUnsealedModel(seed uint64, frameCount int) *model {
+	return newUpgradedModel(seed, frameCount, 0, math.MaxUint64)
+}
+
+func newUpgradedModel(seed uint64, frameCount, upgradeIndex int, segmentBytes uint64) *model {
+	m := &model{positions: []Position{{}}, upgradeIndex: upgradeIndex, segmentBytes: segmentBytes}
 	m.extend(seed, frameCount)
 	return m
+}
+
+// addBatch adds the frames of one append. nonce is that of a segment that it begins.
+func (m *model) addBatch(batch Batch, nonce uint64) {
+	end := m.getEnd()
+	addFrame := func(stream []byte, frameEnd Position) {
+		m.stream, end = stream, frameEnd
+		m.boundaries = append(m.boundaries, Boundary{end, m.progress})
+	}
+	defer func() { m.positions = append(m.positions, end) }()
+	if len(m.positions) <= m.upgradeIndex {
+		m.stream, end = AppendFrame(m.stream, end, batch)
+		return
+	}
+	m.progress.LogTime = 2 * batch.Timestamp
+	if !m.isSegmentOpen {
+		m.segment = SegmentID{Log: testName.Log, Nonce: nonce, Start: end}
+		addFrame(AppendHeaderFrame(m.stream, m.segment, m.progress))
+	}
+	m.progress.TotalBytes += uint64(len(batch.Records))
+	addFrame(AppendRecordsFrame(m.stream, end, batch, m.progress))
+	if m.isSegmentOpen = end.Byte-m.segment.Start.Byte < m.segmentBytes; !m.isSegmentOpen {
+		addFrame(AppendSealFrame(m.stream, end, Seal{Segment: m.segment, SequencerState: []byte("state")}, m.progress))
+	}
 }
 
 func (m *model) extend(seed uint64, frameCount int) {
@@ -51,6 +101,9 @@ func (m *model) extend(seed uint64, frameCount int) {
 			if random.IntN(4) > 0 {
 				r.Key = getTestKey(random.IntN(testKeyCount))
 			}
+			if len(m.positions) > m.upgradeIndex && r.Value[0]%2 == 0 {
+				r.HasProducerTime, r.ProducerTime = true, int64(start.Offset)+int64(r.Value[0])-100
+			}
 			batch.Records = record.Append(batch.Records, r)
 			m.records = append(m.records, record.Stored{
 				Record: r, Offset: start.Offset + i, Timestamp: batch.Timestamp,
@@ -60,9 +113,7 @@ func (m *model) extend(seed uint64, frameCount int) {
 			batch.Annotation = binary.LittleEndian.AppendUint64(nil, start.Offset)
 			m.annotations = append(m.annotations, batch.Annotation)
 		}
-		var end Position
-		m.stream, end = AppendFrame(m.stream, start, batch)
-		m.positions = append(m.positions, end)
+		m.addBatch(batch, seed)
 	}
 }
 
@@ -121,6 +172,13 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 			err = ErrTrimmed
 		}
 		check(expected, position.Offset, err)
+
+		eventTime := m.records[(3*from)%limit.Offset].EventTime()
+		for expected = from; expected < limit.Offset && m.records[expected].EventTime() < eventTime; {
+			expected++
+		}
+		offset, err := s.FindEventTime(eventTime, from, limit)
+		check(expected, offset, err)
 	}
 	for number := range testKeyCount + 1 {
 		until := limit.Offset - (limit.Offset-first)*uint64(number%3)/3
@@ -165,7 +223,7 @@ func (m *model) requireReads(t testing.TB, s *Store, extent Extent) {
 func openStore(t testing.TB, fs vfs.FS, extent Extent) (*Directory, *Store) {
 	t.Helper()
 	directory, err := OpenDirectory(Options{
-		FS: fs, Path: testPath, SegmentBytes: 4096, BlockBytes: 100, MaxOpenFiles: 2, BufferBytes: 1 << 20,
+		FS: fs, Path: testPath, SegmentBytes: testSegmentBytes, BlockBytes: 100, MaxOpenFiles: 2, BufferBytes: 1 << 20,
 	})
 	require.NoError(t, err)
 	t.Cleanup(directory.Close)

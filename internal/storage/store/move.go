@@ -33,7 +33,7 @@ func (d *Directory) MoveLog(log ids.LogID, destination string) error {
 	return d.options.FS.SyncDirectory(d.options.Path)
 }
 
-func (d *Directory) linkSegment(name Name, start Position, destination string) error {
+func (d *Directory) linkSegment(name Name, start segmentName, destination string) error {
 	for _, suffix := range []string{dataSuffix, blocksSuffix, sealedSuffix} {
 		path := d.getSegmentPath(name, start) + suffix
 		err := d.options.FS.Link(path, filepath.Join(destination, filepath.Base(path)))

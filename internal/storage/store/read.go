@@ -107,6 +107,9 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		return from, err
 	}
 	meanBytes := (v.end.Byte-v.start.Byte)/max(v.end.Offset-v.start.Offset, 1) + 1
+	if meanBytes == 1 {
+		meanBytes = minReadBytes // The segment has a gap in its offsets.
+	}
 	recordCount := min(result.Until-from.Offset, uint64(max(result.MaxRecords-len(result.records), 0)), maxReadBytes)
 	size := min(meanBytes*recordCount, uint64(max(result.MaxBytes-result.size, 0)), maxReadBytes) + minReadBytes
 	size = min(size, v.limit-from.Byte)
@@ -128,8 +131,8 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		recordErr = result.addFrame(f)
 		return recordErr == nil
 	})
-	if result.isBulk && result.isFull && !result.isAfterDamage {
-		if result.From+uint64(len(result.records)) >= end.Offset {
+	if result.isBulk && result.isFull && len(result.records) > 0 && !result.isAfterDamage {
+		if result.records[len(result.records)-1].Offset+1 >= end.Offset {
 			last = end
 		}
 		s.addReadHint(last, v)

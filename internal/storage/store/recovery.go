@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -39,7 +37,7 @@ func (s *Store) recoverSegments(durable Position, lastBlock []byte) error {
 			continue
 		}
 		for _, unconnected := range all[i+1:] {
-			s.unconnected = append(s.unconnected, unconnected.start)
+			s.unconnected = append(s.unconnected, unconnected.segmentName)
 		}
 		break
 	}
@@ -107,20 +105,25 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		active.end = marked
 		active.recentStart = marked
 	}
+	var hasSeal bool
 	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
-		tail := s.extendIndex(f)
+		tail := s.extendIndex(f, noSalt)
 		s.publishIndex(&tail)
 		if !s.isInspection {
 			s.maybeWriteBlock()
 		}
 		// The previous process may not have synced the frame.
 		active.writeCount++
+		hasSeal = f.kind() == kindSeal
 		return true
 	})
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	active.buffer = writeBuffer{start: active.end.Byte - active.start.Byte, end: active.end.Byte - active.start.Byte}
+	if hasSeal {
+		s.beginSegment()
+	}
 	return nil
 }
 
@@ -130,7 +133,7 @@ func (s *segment) checkHistory(durable Position, fileEnd uint64) error {
 	sizeBytes := min(durable.Byte-s.start.Byte, hashSearchBytes)
 	defer buffer.release()
 	data, err := s.data.readAt(buffer.resize(sizeBytes), durable.Byte-s.start.Byte-sizeBytes)
-	if err != nil || bytes.Contains(data, binary.LittleEndian.AppendUint64(nil, durable.Hash)) {
+	if err != nil || s.hasLastFrameHeader(data, durable.Byte-sizeBytes, durable) {
 		return err
 	}
 	// The last frame is large, damaged or of another history.
@@ -141,6 +144,17 @@ func (s *segment) checkHistory(durable Position, fileEnd uint64) error {
 		return nil
 	}
 	return err
+}
+
+// hasLastFrameHeader reports whether data, the file's bytes from streamByte on, has the hash and size of the frame that ends at end.
+func (s *segment) hasLastFrameHeader(data []byte, streamByte uint64, end Position) bool {
+	for index := len(data) - frameHeaderSize; index >= 0; index-- {
+		header, startByte := frame(data[index:]), streamByte+uint64(index)
+		if startByte+getFrameSize(header) == end.Byte && header.hash()^s.salt.computeMask(startByte) == end.Hash {
+			return true
+		}
+	}
+	return false
 }
 
 // scanUpTo verifies the frames from an indexed position before the file block of durable up to durable, and

@@ -59,7 +59,7 @@ func lookUpAbsentKey(t *testing.T, s *Store) {
 }
 
 func TestPowerLossLeavesLittleToReadAgain(t *testing.T) {
-	m := newModel(1, restartFrameCount)
+	m := newUnsealedModel(1, restartFrameCount)
 	s, readCount := openCountedStore(t, importWithSyncs(t, m), Extent{})
 	require.Equal(t, m.getEnd(), s.Extent().End)
 	require.Less(t, readCount.Swap(0), m.countScanReads()/4, "Open")
@@ -73,7 +73,7 @@ func TestPowerLossLeavesLittleToReadAgain(t *testing.T) {
 }
 
 func TestLookupsRebuildLostIndexOnce(t *testing.T) {
-	m := newModel(1, restartFrameCount)
+	m := newUnsealedModel(1, restartFrameCount)
 	fs := importWithSyncs(t, m)
 	for _, name := range listFiles(t, fs) {
 		if !strings.HasSuffix(name, dataSuffix) {
@@ -90,8 +90,8 @@ func TestLookupsRebuildLostIndexOnce(t *testing.T) {
 }
 
 func TestImportMarkOfAnotherHistoryIsIgnored(t *testing.T) {
-	fs := importWithSyncs(t, newModel(1, restartFrameCount))
-	other := newModel(2, 2*restartFrameCount)
+	fs := importWithSyncs(t, newVersion1Model(1, restartFrameCount))
+	other := newVersion1Model(2, 2*restartFrameCount)
 	for _, name := range listFiles(t, fs) {
 		if strings.HasSuffix(name, dataSuffix) {
 			segmentFile, err := fs.Open(filepath.Join(testPath, name), vfs.ReadWrite)
@@ -107,7 +107,7 @@ func TestImportMarkOfAnotherHistoryIsIgnored(t *testing.T) {
 
 func TestAnnotationsAfterAPowerLossNeedLittleOfTheFrames(t *testing.T) {
 	const blockBytes = 4096
-	m := newModel(1, 1000)
+	m := newUnsealedModel(1, 1000)
 	fs := vfs.NewMemFS()
 	s, _ := openCountedStore(t, fs, Extent{})
 	for frameCount := 100; frameCount <= 1000; frameCount += 100 {

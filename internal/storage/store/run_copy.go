@@ -57,7 +57,7 @@ func (t *runCopyTable) remove(log ids.LogID, removed runCopy) {
 }
 
 func (d *Directory) getRunCopyPath(log ids.LogID, c runCopy) string {
-	return d.getSegmentPath(Name{Log: log, Generation: c.endByte}, c.start) + runCopySuffix
+	return d.getSegmentPath(Name{Log: log, Generation: c.endByte}, segmentName{start: c.start}) + runCopySuffix
 }
 
 // newRunCopyReader returns a Store without segments, whose openSegmentFile opens the file of c.
@@ -73,7 +73,7 @@ func (d *Directory) adoptRunCopy(fileName string) error {
 	if !isRunCopy || !ok {
 		return nil
 	}
-	c := runCopy{start, name.Generation}
+	c := runCopy{start.start, name.Generation}
 	if isIncomplete {
 		return d.options.FS.Remove(d.getRunCopyPath(name.Log, c) + temporarySuffix)
 	}
@@ -131,7 +131,7 @@ func (d *Directory) writeRunFile(run Run, path string) error {
 // ListCopiedRuns returns the valid frames in the run copies of log. It reads those files whole.
 func (d *Directory) ListCopiedRuns(log ids.LogID) (copied []Run, err error) {
 	for _, c := range d.runCopies.list(log) {
-		runs, err := d.newRunCopyReader(log, c).listRuns(c.start, c.start)
+		runs, err := d.newRunCopyReader(log, c).listRuns(segmentName{start: c.start}, c.start)
 		if ignoreCorrupt(err) != nil {
 			return nil, err
 		}
@@ -146,7 +146,7 @@ func (d *Directory) ExportRunCopy(log ids.LogID, from Position, buffer []byte) (
 		if from.Byte < c.start.Byte || from.Byte >= c.endByte {
 			continue
 		}
-		source, _, err := d.newRunCopyReader(log, c).openSegmentFile(c.start)
+		source, _, err := d.newRunCopyReader(log, c).openSegmentFile(segmentName{start: c.start})
 		chunk := Chunk{Start: from}
 		if err == nil {
 			// A read that ends in an error may still return valid frames.

@@ -24,20 +24,20 @@ const ReplayedGeneration = FirstRunGeneration - 1
 type Run struct {
 	Extent
 	source       *Store
-	segmentStart Position
+	segmentStart segmentName
 }
 
 // openSegmentFile returns a segment, which the caller must close, whose reads see the whole file of the one at start.
-func (s *Store) openSegmentFile(start Position) (opened *segment, fileEnd uint64, err error) {
+func (s *Store) openSegmentFile(start segmentName) (opened *segment, fileEnd uint64, err error) {
 	opened = s.newSegment(start)
 	opened.data.path = cmp.Or(s.runCopyPath, opened.data.path)
 	fileSize, err := opened.data.getSize()
 	opened.buffer = writeBuffer{start: fileSize, end: fileSize}
-	return opened, start.Byte + fileSize, err
+	return opened, opened.start.Byte + fileSize, err
 }
 
 // listRuns returns the runs in the file of the segment at segmentStart, from position from on the stream.
-func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
+func (s *Store) listRuns(segmentStart segmentName, from Position) (runs []Run, err error) {
 	current, fileEnd, err := s.openSegmentFile(segmentStart)
 	defer current.close()
 	linkedEnd := from
@@ -82,26 +82,28 @@ func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (star
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
 	for windowByte := invalid.Byte; windowByte < fileEnd; windowByte += scanBufferSize {
-		data, err := s.readAt(buffer.resize(scanBufferSize+frameHeaderSize-1), windowByte-s.start.Byte)
+		data, err := s.readAt(buffer.resize(scanBufferSize+version2HeaderSize+MaxAnnotationSize), windowByte-s.start.Byte)
 		if err != nil {
 			return start, false, err
 		}
-		for index := range len(data) - frameHeaderSize + 1 {
+		for index := range min(len(data)-frameHeaderSize+1, scanBufferSize) {
 			header := frame(data[index:])
 			isInvalidFrame := windowByte+uint64(index) == invalid.Byte
-			if header[40] != formatVersion && !isInvalidFrame {
+			if (header.isVersion1() == s.salt.hasVersion2() || header.version() == 0 || header.version() > formatVersion) && !isInvalidFrame {
 				continue
 			}
 			start = Position{
 				Byte: windowByte + uint64(index), Offset: header.offset(), Timestamp: linkedEnd.Timestamp, Hash: header.previousHash(),
 			}
-			if isInvalidFrame {
+			if isInvalidFrame && s.salt == noSalt {
 				// If only the content is damaged, the header leads past any frame inside its records.
 				start = header.computeUnverifiedEnd(invalid)
 				start.Timestamp = linkedEnd.Timestamp
 			}
 			// Each record takes at least one byte.
-			if start.Offset <= linkedEnd.Offset || start.Offset-linkedEnd.Offset > start.Byte-linkedEnd.Byte {
+			if !s.salt.hasVersion2() && (start.Offset <= linkedEnd.Offset || start.Offset-linkedEnd.Offset > start.Byte-linkedEnd.Byte) {
+				continue
+			} else if hash, _ := header.computeHashAfterVersion1(); s.salt.hasVersion2() && hash^s.salt.computeMask(start.Byte) != header.hash() {
 				continue
 			}
 			if found, err := s.hasFrameAt(start, fileEnd); found || err != nil {
@@ -116,7 +118,11 @@ func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (star
 // invalid or the next known position of v, which proves that its frames belong to the stream.
 // start.Timestamp is a lower bound.
 func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
-	if v.store.isInspection {
+	if v.salt != noSalt {
+		v.store.reportDamage()
+		start, found, _ = v.findNextRun(invalid, invalid, v.end.Byte)
+		return start, found
+	} else if v.store.isInspection {
 		return start, false // Its end may come from an unlinked run.
 	}
 	v.store.reportDamage()
@@ -210,20 +216,20 @@ func (s *segment) hasFrameAt(start Position, fileEnd uint64) (found bool, err er
 func (s *Store) ListUnlinkedRuns() (unlinked []Run, err error) {
 	s.writeMutex.Lock()
 	end := s.getActive().end
-	var connected []Position
+	var connected []segmentName
 	for _, current := range s.segments[s.findSegment(func(p Position) bool { return p.Byte >= end.Byte }):] {
-		connected = append(connected, current.start)
+		connected = append(connected, current.segmentName)
 	}
 	starts := slices.Concat(connected, s.unconnected)
 	s.writeMutex.Unlock()
 	for _, start := range starts {
-		runs, err := s.listRuns(start, start)
+		runs, err := s.listRuns(start, start.start)
 		if ignoreCorrupt(err) != nil {
 			return nil, err
 		}
 		unlinked = append(unlinked, runs...)
 	}
-	return slices.DeleteFunc(unlinked, func(run Run) bool { return slices.Contains(connected, run.Start) }), nil
+	return slices.DeleteFunc(unlinked, func(run Run) bool { return slices.Contains(connected, segmentName{run.Start, run.segmentStart.salt}) }), nil
 }
 
 // FindLinkedEnd returns the end of the frames that the hash chain links to the start of the last segment that has any.
@@ -240,9 +246,9 @@ func (s *Store) FindLinkedEnd() (Position, error) {
 // ExportUnlinked is Export for a position beyond the end of the stream. The hash of from links the frames to the caller's.
 func (s *Store) ExportUnlinked(from Position, buffer []byte) (Chunk, error) {
 	s.writeMutex.Lock()
-	segmentStart := s.getActive().start
+	segmentStart := s.getActive().segmentName
 	for _, start := range s.unconnected {
-		if start.Byte <= from.Byte {
+		if start.start.Byte <= from.Byte {
 			segmentStart = start
 		}
 	}
@@ -285,4 +291,11 @@ func (run Run) CopyTo(destination *Directory, generation uint64) error {
 		}
 	}
 	return copied.Sync()
+}
+
+func (f frame) computeHashAfterVersion1() (hash uint64, isComplete bool) {
+	if f.isVersion1() {
+		return 0, false
+	}
+	return f.computeHash()
 }

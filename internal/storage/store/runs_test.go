@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -14,7 +15,7 @@ func openWithoutCheckpoint(t *testing.T, start Position, data []byte) (opened *S
 	fs := vfs.NewMemFS()
 	directory, _ := openStores(t, Options{FS: fs}, 0)
 	name := Name{Log: 2}
-	require.NoError(t, vfs.WriteFileAtomic(fs, directory.getSegmentPath(name, start)+dataSuffix, data))
+	require.NoError(t, vfs.WriteFileAtomic(fs, directory.getSegmentPath(name, segmentName{start: start})+dataSuffix, data))
 	directory, _ = openStores(t, Options{FS: fs}, 0)
 	extent, err := directory.FindExtent(name)
 	require.NoError(t, err)
@@ -47,7 +48,7 @@ func requireRunAfterDamage(t *testing.T, m *model, data []byte, firstIndex, next
 }
 
 func TestSuccessorIsFoundAfterAnyBitFlipInAHeader(t *testing.T) {
-	m := newModel(1, 4)
+	m := newVersion1Model(1, 4)
 	for bit := range uint64(8 * frameHeaderSize) {
 		data := slices.Clone(m.stream)
 		data[m.positions[1].Byte+bit/8] ^= 1 << (bit % 8)
@@ -59,7 +60,7 @@ func TestSuccessorIsFoundAfterDestroyedFramesOfAnySize(t *testing.T) {
 	// The successor's header takes every position around the end of the first search window.
 	for sizeBytes := scanBufferSize - 3*frameHeaderSize; sizeBytes < scanBufferSize; sizeBytes++ {
 		stream, end := AppendFrame(nil, Position{}, Batch{RecordCount: 1, Records: make([]byte, sizeBytes)})
-		m := &model{stream: stream, positions: []Position{{}, end}}
+		m := &model{upgradeIndex: math.MaxInt, stream: stream, positions: []Position{{}, end}}
 		m.extend(1, 2)
 		clear(m.stream[:end.Byte])
 		requireRunAfterDamage(t, m, m.stream, 0, 1)
@@ -67,7 +68,7 @@ func TestSuccessorIsFoundAfterDestroyedFramesOfAnySize(t *testing.T) {
 }
 
 func TestTrimmedFramesOfAReusedFileAreNoRun(t *testing.T) {
-	m := newModel(1, 100)
+	m := newVersion1Model(1, 100)
 	start := m.positions[98]
 	data := slices.Clone(m.stream[:start.Byte])
 	copy(data, m.stream[start.Byte:])
@@ -159,9 +160,9 @@ func TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream(t *testing.T) {
 }
 
 func TestIntactRecordAfterDamageInItsIndexBlockIsReadable(t *testing.T) {
-	m := newModel(1, 20)
+	m := newVersion1Model(1, 20)
 	s, end := openWithoutCheckpoint(t, Position{}, m.stream)
-	file, err := s.directory.options.FS.Open(s.directory.getSegmentPath(s.name, Position{})+dataSuffix, vfs.ReadWrite)
+	file, err := s.directory.options.FS.Open(s.directory.getSegmentPath(s.name, segmentName{})+dataSuffix, vfs.ReadWrite)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{^m.stream[frameHeaderSize]}, frameHeaderSize)
 	require.NoError(t, err)

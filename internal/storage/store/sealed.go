@@ -24,7 +24,7 @@ func getBucket(keyHash uint32) int { return int(keyHash % bucketCount) }
 
 func getSectionSeed(start, end Position, section int) uint64 {
 	buffer := AppendPosition(AppendPosition(make([]byte, 0, 2*PositionSize), start), end)
-	seed := formatVersion<<32 | uint64(section)
+	seed := blockVersion1<<32 | uint64(section)
 	if end.Byte-start.Byte > keyOffsetModulus {
 		seed = longIndexVersion<<32 | uint64(section)
 	}
@@ -38,7 +38,9 @@ func encodeSealedIndex(start Position, x *index) []byte {
 		bucket := getBucket(key.keyHash())
 		sections[bucket] = appendKeys(sections[bucket], x.keys[i:i+1])
 	}
-	sections[summarySection] = appendBlock(nil, &index{starts: x.starts, end: x.end})
+	sections[summarySection] = appendBlock(nil, &index{
+		starts: x.starts, end: x.end, summaries: x.summaries, lastSummary: x.lastSummary, hasVersion2: x.hasVersion2,
+	})
 	sections[annotationSection] = x.annotations
 
 	encoded := make([]byte, sectionTableSize)

@@ -185,7 +185,8 @@ func (s *Store) seekRecord(offset uint64, limit Position) (position Position, is
 	return position, true, err
 }
 
-// SeekOffset returns the start of the frame that holds offset, or limit if offset is not below it.
+// SeekOffset returns a position from which the first frame with records holds offset or follows its gap. It returns limit
+// if offset is not below that.
 func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset }, func(p Position) bool { return p.Offset == offset })
 	if err == nil && position.Offset > offset {
@@ -233,8 +234,11 @@ func (s *Store) SeekTime(timestamp int64, firstOffset uint64, limit Position) (P
 
 // CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.
 func (s *Store) CheckPosition(position Position) error {
-	actual, err := s.SeekOffset(position.Offset, s.Extent().End)
-	if err == nil && actual != position {
+	actual, err := s.seek(s.Extent().End,
+		func(p Position) bool { return p.Byte > position.Byte }, func(p Position) bool { return p.Byte == position.Byte })
+	if err == nil && actual.Byte > position.Byte {
+		err = fmt.Errorf("%w: position=%+v start=%+v", ErrTrimmed, position, actual)
+	} else if err == nil && actual != position {
 		err = fmt.Errorf("%w: log=%d has position %+v, expected %+v", ErrDiverged, s.name.Log, actual, position)
 	}
 	return err

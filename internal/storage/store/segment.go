@@ -40,8 +40,12 @@ func (b *scratchBuffer) release() {
 
 // segment is one run of the stream. Store.mutex guards the fields that change, unless stated otherwise.
 type segment struct {
-	store      *Store
-	start, end Position
+	store *Store
+	segmentName
+	end Position
+	// mayHaveFile is false for a segment that this process has begun, which has no file while it is empty. Store.writeMutex
+	// guards it.
+	mayHaveFile bool
 	// data and direct are the same file. Frames are appended through direct, which bypasses the page cache.
 	data, direct   *file
 	blocks, sealed *file
@@ -76,12 +80,12 @@ type segment struct {
 	isDamaged bool
 }
 
-func (s *Store) newSegment(start Position) *segment {
-	path := s.directory.getSegmentPath(s.name, start)
+func (s *Store) newSegment(name segmentName) *segment {
+	path := s.directory.getSegmentPath(s.name, name)
 	files := &s.directory.files
 	writeback := &writebackResult{}
 	return &segment{
-		store: s, start: start, end: start, recentStart: start,
+		store: s, segmentName: name, end: name.start, recentStart: name.start,
 		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead, writeback: writeback},
 		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct, writeback: writeback},
 		blocks: &file{cache: files, path: path + blocksSuffix},

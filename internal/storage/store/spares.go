@@ -197,7 +197,7 @@ func (s *segment) hasOnlyOldContentAfter(from Position) bool {
 	if err != nil || uint64(info.Size) <= vfs.AlignUp(from.Byte-s.start.Byte) {
 		return false
 	}
-	runs, err := s.store.listRuns(s.start, from)
+	runs, err := s.store.listRuns(s.segmentName, from)
 	s.store.mutex.RLock()
 	defer s.store.mutex.RUnlock()
 	return err == nil && (len(runs) == 0 || runs[len(runs)-1].End.Byte <= s.end.Byte)

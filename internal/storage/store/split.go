@@ -33,11 +33,11 @@ func (s *Store) Split(end, start Position, name Name) (*Store, error) {
 // renameTo moves the files of a closed segment to the store called name. A missing index is rebuilt there.
 func (s *segment) renameTo(name Name) error {
 	directory := s.store.directory
-	path := directory.getSegmentPath(name, s.start)
+	path := directory.getSegmentPath(name, s.segmentName)
 	if err := directory.options.FS.Rename(s.data.path, path+dataSuffix); err != nil {
 		return err
 	}
-	directory.addUnopened(name, s.start)
+	directory.addUnopened(name, s.segmentName)
 	_ = directory.options.FS.Rename(s.blocks.path, path+blocksSuffix)
 	_ = directory.options.FS.Rename(s.sealed.path, path+sealedSuffix)
 	return nil

@@ -42,8 +42,8 @@ type Store struct {
 	// writeMutex orders the calls that move the end of the stream, and guards indexer and unconnected.
 	writeMutex iolock.Mutex
 	indexer    indexer
-	// unconnected holds the starts of the segments that Open found after the end of the stream.
-	unconnected []Position
+	// unconnected holds the segments that Open found after the end of the stream.
+	unconnected []segmentName
 
 	// flushMutex is held across the writes to segment files.
 	flushMutex     iolock.Mutex
@@ -90,15 +90,22 @@ func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte, firstF
 	return s, nil
 }
 
-// loadSegments returns s with the segments at starts, or closes it.
-func (s *Store) loadSegments(starts []Position, extent Extent, lastBlock []byte) (*Store, error) {
-	s.segments = []*segment{s.newSegment(extent.Start)}
+// loadSegments returns s with the given segments, which are in the order of compareNames, or closes it.
+func (s *Store) loadSegments(names []segmentName, extent Extent, lastBlock []byte) (*Store, error) {
+	first := segmentName{start: extent.Start}
+	if index := slices.IndexFunc(names, func(name segmentName) bool { return name.start == extent.Start }); index >= 0 {
+		first = names[index]
+	}
+	s.segments = []*segment{s.newSegment(first)}
 	var err error
-	for _, start := range starts {
-		if start.Byte > s.getActive().start.Byte {
-			s.segments = append(s.segments, s.newSegment(start))
-		} else if start != extent.Start && !s.isInspection {
-			err = errors.Join(err, s.newSegment(start).remove())
+	for _, name := range names {
+		if name.start.Byte > s.getActive().start.Byte {
+			s.segments = append(s.segments, s.newSegment(name))
+		}
+		if name == s.getActive().segmentName {
+			s.getActive().mayHaveFile = true
+		} else if !s.isInspection {
+			err = errors.Join(err, s.removeObsolete(name))
 		}
 	}
 	if err == nil {
@@ -109,6 +116,17 @@ func (s *Store) loadSegments(starts []Position, extent Extent, lastBlock []byte)
 		return nil, fmt.Errorf("open store of log %d: %w", s.name.Log, err)
 	}
 	return s, nil
+}
+
+// removeObsolete removes a segment that was trimmed, or replaced by the active one.
+func (s *Store) removeObsolete(name segmentName) error {
+	if name.start == s.getActive().start {
+		// The previous process may not have made the name of the replacement durable.
+		if err := s.directory.Sync(); err != nil {
+			return err
+		}
+	}
+	return s.newSegment(name).remove()
 }
 
 func (s *Store) getActive() *segment { return s.segments[len(s.segments)-1] }
@@ -143,8 +161,8 @@ func (s *Store) detachSegments() []*segment {
 	}
 	s.discardSegments(s.segments)
 	detached := slices.Clone(s.segments)
-	for _, start := range s.unconnected {
-		detached = append(detached, s.newSegment(start))
+	for _, name := range s.unconnected {
+		detached = append(detached, s.newSegment(name))
 	}
 	return detached
 }
@@ -154,7 +172,7 @@ func (s *Store) detachSegments() []*segment {
 func (s *Store) Close() {
 	for _, current := range s.detachSegments() {
 		if !s.isInspection {
-			s.directory.addUnopened(s.name, current.start)
+			s.directory.addUnopened(s.name, current.segmentName)
 		}
 	}
 }

@@ -210,11 +210,12 @@ func (d *Directory) Sync() error {
 	return d.syncErr
 }
 
-// needsSeal requires mutex. A short segment whose whole index is in memory needs no file for it: only
+// needsSeal requires mutex. A short segment of version 1 whose whole index is in memory needs no file for it: only
 // retention ends a segment so early, and removes it soon.
 func (s *Store) needsSeal(current *segment) bool {
 	options := &s.directory.options
-	isShort := current.recentStart == current.start && current.end.Byte-current.start.Byte < options.SegmentBytes
+	isShort := !current.salt.hasVersion2() && current.recentStart == current.start &&
+		current.end.Byte-current.start.Byte < options.SegmentBytes
 	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty()
 }
 

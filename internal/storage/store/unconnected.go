@@ -29,14 +29,14 @@ func (s *Store) AttachUnconnected() error {
 	}
 	for index, start := range slices.Backward(s.unconnected) {
 		last := &Store{directory: s.directory, name: s.name, isInspection: true}
-		if _, err := last.loadSegments(nil, Extent{Start: start, End: start}, nil); err != nil {
+		if _, err := last.loadSegments([]segmentName{start}, Extent{Start: start.start, End: start.start}, nil); err != nil {
 			return err
 		}
 		end := last.Extent().End
 		last.Close()
-		if end != start {
-			s.attachSegments(append(slices.Clone(s.unconnected[:index+1]), end))
-			s.unconnected = slices.DeleteFunc(s.unconnected[index+1:], func(p Position) bool { return p == end })
+		if end != start.start {
+			s.attachSegments(append(slices.Clone(s.unconnected[:index+1]), segmentName{start: end}))
+			s.unconnected = s.unconnected[index+1:]
 			break
 		}
 	}
@@ -45,14 +45,14 @@ func (s *Store) AttachUnconnected() error {
 
 // attachSegments ends the active segment and begins another at each of starts. It requires writeMutex and that no
 // frame is buffered.
-func (s *Store) attachSegments(starts []Position) {
+func (s *Store) attachSegments(starts []segmentName) {
 	s.indexer = indexer{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.marks = nil
 	for _, start := range starts {
 		active := s.getActive()
-		active.setEnd(start)
+		active.setEnd(start.start)
 		// The previous process may not have synced the frames.
 		active.writeCount++
 		s.segments = append(s.segments, s.newSegment(start))

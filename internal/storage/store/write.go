@@ -9,7 +9,7 @@ import (
 // beginSegment closes the active segment, which a later sync seals. It requires writeMutex.
 func (s *Store) beginSegment() {
 	previous := s.getActive()
-	next := s.newSegment(previous.end)
+	next := s.newSegment(segmentName{start: previous.end})
 	// This also keeps a spare file from the start of a stream, the one position that different logs share.
 	next.expectedBytes = previous.end.Byte - previous.start.Byte
 	s.indexer = indexer{}
@@ -73,22 +73,82 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 	if err := s.removeUnconnected(); err != nil {
 		return err
 	}
-	s.appendFrames(frames)
+	for len(frames) > 0 {
+		if err := s.prepareSegment(getFirstFrame(frames)); err != nil {
+			return err
+		}
+		sizeBytes, isSealed := measureSegmentFrames(frames)
+		s.appendFrames(frames[:sizeBytes])
+		if isSealed {
+			s.beginSegment()
+		}
+		frames = frames[sizeBytes:]
+	}
 	return nil
 }
 
-// maybeBeginSegment requires writeMutex.
-func (s *Store) maybeBeginSegment() {
-	if s.getActive().buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys {
-		s.beginSegment()
+// measureSegmentFrames returns the size of the leading frames that share a segment, and whether the last of them seals it.
+func measureSegmentFrames(frames []byte) (sizeBytes int, isSealed bool) {
+	for version := frame(frames).version(); sizeBytes < len(frames) && !isSealed; {
+		f := getFirstFrame(frames[sizeBytes:])
+		if sizeBytes > 0 && (f.kind() == kindHeader || f.version() != version) {
+			break
+		}
+		sizeBytes += len(f)
+		isSealed = f.kind() == kindSeal
 	}
+	return sizeBytes, isSealed
 }
 
-func (s *Store) appendFrames(frames []byte) {
-	s.maybeBeginSegment()
-	tail := s.extendIndex(frames)
+// prepareSegment makes the active segment one that can hold next, the frame at its end. It requires writeMutex.
+func (s *Store) prepareSegment(next frame) error {
+	active := s.getActive()
+	if active.end != active.start {
+		isFull := next.isVersion1() && (active.buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys)
+		if !isFull && next.kind() != kindHeader && next.isVersion1() != active.salt.hasVersion2() {
+			return nil
+		}
+		s.beginSegment()
+	}
+	return s.renameEmptySegment(selectSalt(s.name.Log, active.end, next))
+}
+
+// renameEmptySegment gives the empty, active segment the salt that its first frame needs. It requires writeMutex.
+func (s *Store) renameEmptySegment(fileSalt salt) error {
+	empty := s.getActive()
+	if empty.salt == fileSalt || (empty.salt.isConverted() && fileSalt == noSalt) {
+		return nil
+	}
+	if empty.mayHaveFile {
+		// Open must never find two files with one start.
+		if err := s.removeDurably(empty.segmentName); err != nil {
+			return err
+		}
+	}
+	empty.close()
+	renamed := s.newSegment(segmentName{empty.start, fileSalt})
+	renamed.expectedBytes = empty.expectedBytes
 	s.mutex.Lock()
-	s.directory.writeback.addPages(s, s.getActive().buffer.add(frames))
+	defer s.mutex.Unlock()
+	s.segments[len(s.segments)-1] = renamed
+	return nil
+}
+
+func (s *Store) removeDurably(name segmentName) error {
+	if err := s.newSegment(name).remove(); err != nil {
+		return err
+	}
+	return s.directory.syncRenames()
+}
+
+// appendFrames adds frames to the buffer of the active segment. It requires writeMutex.
+func (s *Store) appendFrames(frames []byte) {
+	active := s.getActive()
+	tail := s.extendIndex(frames, noSalt)
+	s.mutex.Lock()
+	pageCount := active.buffer.add(frames)
+	active.buffer.maskLastFrames(frames, active.salt, active.end.Byte)
+	s.directory.writeback.addPages(s, pageCount)
 	s.publishIndex(&tail)
 	s.mutex.Unlock()
 	s.maybeWriteBlock()
@@ -124,6 +184,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	active.recent = index{}
 	active.recentStart = end
 	active.isSealed = false
+	active.mayHaveFile = true
 	active.isDamaged = false
 	active.lastBlock = nil
 	active.expectedBytes = 0

@@ -59,7 +59,7 @@ func TestBuffersStayWithinTheirLimitOnSlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limitBytes, storeCount, frameCount = 512 << 10, 8, 3000
 		fs := vfs.NewMemFS()
-		m := newModel(1, frameCount)
+		m := newUnsealedModel(1, frameCount)
 		directory, stores := openStores(t, Options{FS: fs, BufferBytes: limitBytes}, storeCount)
 		writeCount := countOperations(fs, vfs.OpWrite, 100*time.Millisecond)
 		var group sync.WaitGroup
@@ -90,7 +90,7 @@ func TestConcurrentWritesFollowTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const storeCount, writeDuration = 8, time.Millisecond
 		fs := vfs.NewMemFS()
-		m := newModel(1, 20_000)
+		m := newUnsealedModel(1, 20_000)
 		directory, stores := openStores(t, Options{FS: fs, BufferBytes: 64 << 20}, storeCount)
 		countOperations(fs, vfs.OpWrite, writeDuration)
 		countFlushers := func() int {
@@ -128,7 +128,7 @@ func TestCloseAndTruncateFreeBuffers(t *testing.T) {
 
 func TestTailReadsAndWritesDoNotReadTheDisk(t *testing.T) {
 	fs := vfs.NewMemFS()
-	m := newModel(1, 300)
+	m := newUnsealedModel(1, 300)
 	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 1)
 	readCount := countOperations(fs, vfs.OpRead, 0)
 	for i := range 300 {
@@ -210,7 +210,7 @@ func TestUnsupportedOrSlowSyncfsIsAvoided(t *testing.T) {
 	for _, syncfsErr := range []error{errors.ErrUnsupported, nil} {
 		synctest.Test(t, func(t *testing.T) {
 			fs := vfs.NewMemFS()
-			m := newModel(1, 10)
+			m := newUnsealedModel(1, 10)
 			options := Options{FS: fs, BufferBytes: 1 << 20}
 			directory, stores := openStores(t, options, 3)
 			for _, s := range stores {
@@ -243,7 +243,7 @@ func TestLowerLimitFlushesIdleBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, stores := openStores(t, Options{FS: vfs.NewMemFS(), BufferBytes: 1 << 20}, 20)
 		for _, s := range stores {
-			newModel(1, 10).writeFrames(t, s, 0, 10)
+			newUnsealedModel(1, 10).writeFrames(t, s, 0, 10)
 		}
 		synctest.Wait()
 		require.EqualValues(t, 20*pageBytes, directory.BufferedBytes())
@@ -256,7 +256,7 @@ func TestLowerLimitFlushesIdleBuffers(t *testing.T) {
 // TestBulkReadsCrossFileAndBuffer reads sequentially, so that each read starts from the hint of the previous one.
 func TestBulkReadsCrossFileAndBuffer(t *testing.T) {
 	fs := vfs.NewMemFS()
-	m := newModel(1, 20_000)
+	m := newUnsealedModel(1, 20_000)
 	_, stores := openStores(t, Options{FS: fs, SegmentBytes: 1 << 20, BufferBytes: 64 << 20}, 1)
 	s := stores[0]
 	m.writeFrames(t, s, 0, 19_000)

@@ -1,0 +1,197 @@
+package store
+
+// This file has the searches by the values that frames of version 2 and their indexes add.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+)
+
+// Boundary is the end of a frame of version 2. The zero value means that there is none.
+type Boundary struct {
+	Position
+	Progress
+}
+
+// FindBoundary returns the last retained boundary up to limit that is not past, and the first that is. isPast is false for a
+// prefix of the stream, and must use only Offset and Progress. Damaged frames have no boundary. It reads about one index
+// block, in class.
+func (s *Store) FindBoundary(
+	ctx context.Context, class iosched.Class, limit Position, isPast func(Boundary) bool,
+) (last, next Boundary, err error) {
+	visit := func(start Position, f frame) bool {
+		if f.isVersion1() {
+			return true
+		}
+		boundary := Boundary{f.end(start), f.progress()}
+		if isPast(boundary) {
+			next = boundary
+			return false
+		}
+		last = boundary
+		return true
+	}
+	options := &s.directory.options
+	err = options.Scheduler.Run(ctx, class, int64(options.BlockBytes/2), func() error {
+		// The first frame of the selected block may be damaged, or past by its end offset, which the index lacks.
+		for last.Byte == 0 {
+			from, err := s.findProgressStart(limit, isPast)
+			if err != nil || from == limit {
+				return err
+			}
+			if err := s.scanIntactFrames(from, limit, visit); err != nil {
+				return err
+			}
+			limit = from
+		}
+		return nil
+	})
+	return last, next, err
+}
+
+// findProgressStart returns the start of the last index block whose first frame has version 2 and is not past. Without
+// such a block, it returns the start of the first segment of version 2, or limit.
+func (s *Store) findProgressStart(limit Position, isPast func(Boundary) bool) (Position, error) {
+	from := limit
+	// Each step halves the stream bytes in which the segment can be.
+	for low, high := s.Extent().Start.Byte, limit.Byte; low < high; {
+		v, err := s.getViewAt(Position{Byte: low + (high-low)/2}, limit)
+		if err != nil {
+			return from, err
+		} else if v.start.Byte >= v.limit {
+			break
+		} else if !v.salt.hasVersion2() {
+			low = v.limit
+			continue
+		}
+		// A partial index only lengthens the scan.
+		x, _ := s.loadIndex(iosched.WAL, v, summarySection)
+		count := sort.Search(len(x.starts), func(i int) bool {
+			return x.starts[i].Byte >= v.limit || isPast(Boundary{x.starts[i], x.getSummary(i).first})
+		})
+		if count > 0 {
+			from, low = x.starts[count-1], v.limit
+		} else {
+			high = v.start.Byte
+			if from.Byte > high {
+				from = v.start
+			}
+		}
+	}
+	return from, nil
+}
+
+// scanIntactFrames visits the frames from position from to limit, across segments and damage, until visit returns false.
+func (s *Store) scanIntactFrames(from, limit Position, visit frameVisitor) error {
+	for from.Byte < limit.Byte {
+		v, err := s.getViewAt(from, limit)
+		if err != nil || from.Byte >= v.limit {
+			return err
+		}
+		end, err := v.scan(from, v.limit, visit)
+		if errors.Is(err, ErrCorrupt) {
+			var found bool
+			if from, found = v.findLinkedRun(end); !found {
+				from = v.end
+			}
+		} else if from = end; err != nil || end.Byte < v.limit {
+			return s.explainError(err, v)
+		}
+	}
+	return nil
+}
+
+// FindEventTime returns the offset of the first record from firstOffset on whose event time, in Unix milliseconds, is at
+// least eventTime, or limit.Offset. It reads only the index blocks that have such a time.
+func (s *Store) FindEventTime(eventTime int64, firstOffset uint64, limit Position) (uint64, error) {
+	past := func(p Position) bool { return p.Offset > firstOffset }
+	for past(limit) {
+		v, err := s.getView(limit, past)
+		if err != nil {
+			return 0, err
+		} else if past(v.start) {
+			return 0, fmt.Errorf("%w: offset=%d firstOffset=%d", ErrTrimmed, firstOffset, v.start.Offset)
+		}
+		offset, found, err := v.findEventTime(eventTime, firstOffset)
+		if found || err != nil {
+			return offset, s.explainError(err, v)
+		} else if v.end.Offset <= firstOffset {
+			break
+		}
+		firstOffset = v.end.Offset
+	}
+	return limit.Offset, nil
+}
+
+// findEventTime is FindEventTime within v.
+func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
+	x, err := v.store.loadIndex(iosched.ClientRead, v, summarySection)
+	if err != nil {
+		// Without an index, every frame is a candidate.
+		return v.scanEventTime(v.start, v.limit, eventTime, firstOffset)
+	}
+	for i, start := range x.starts {
+		end := x.getBlockEnd(i)
+		if end.Offset > firstOffset && x.getSummary(i).maxEventTime >= eventTime {
+			if offset, found, err = v.scanEventTime(start, min(end.Byte, v.limit), eventTime, firstOffset); found || err != nil {
+				break
+			}
+		}
+	}
+	return offset, found, err
+}
+
+// scanEventTime passes only damage that has no record from firstOffset on.
+func (v view) scanEventTime(from Position, endByte uint64, eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
+	for {
+		from, err = v.scan(from, endByte, func(_ Position, f frame) bool {
+			offset = f.offset()
+			for records := record.NewIterator(f.records()); records.Next(); offset++ {
+				if found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime; found {
+					break
+				}
+			}
+			return !found
+		})
+		if found || !errors.Is(err, ErrCorrupt) {
+			return offset, found, err
+		}
+		next, isLinked := v.findLinkedRun(from)
+		if !isLinked {
+			next = v.end
+		}
+		if next.Offset > max(firstOffset, from.Offset) {
+			return 0, false, err
+		}
+		from = next
+	}
+}
+
+// ListOffsetPositions returns the retained frame boundaries up to limit whose Offset is offset, in stream order. A seal and
+// a header each add one. The result is empty if offset lies inside a frame or a gap. It reads in class.
+func (s *Store) ListOffsetPositions(ctx context.Context, class iosched.Class, offset uint64, limit Position) ([]Position, error) {
+	from := s.Extent().Start
+	if offset < from.Offset {
+		return nil, fmt.Errorf("%w: offset=%d firstOffset=%d", ErrTrimmed, offset, from.Offset)
+	}
+	var err error
+	if offset > from.Offset {
+		from, err = s.SeekOffsetInClass(ctx, class, offset-1, limit)
+	}
+	var positions []Position
+	if from.Offset == offset {
+		positions = append(positions, from)
+	}
+	for isPast := false; err == nil && !isPast && from.Byte < limit.Byte; {
+		from, err = s.findFrameEnd(from, limit)
+		if isPast = from.Offset > offset; err == nil && from.Offset == offset {
+			positions = append(positions, from)
+		}
+	}
+	return positions, err
+}
