@@ -50,6 +50,12 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	publisherClients := flags.Int("publisher-clients", 0,
 		"number of separate clients, each of which writes to every log")
 	command.MarkFlagsMutuallyExclusive("connections", "publisher-clients")
+	flags.BoolVar(&settings.StartsCold, "cold", false, "the separate clients connect only once the load has begun")
+	flags.IntVar(&settings.LogsPerAppender, "logs-per-publisher", 0,
+		"with --publisher-clients and --cold: each writes to a sample of about this many logs")
+	flags.IntVar(&settings.Repeats, "repeats", 0,
+		"with --idempotency-keys: submit an append again up to this many times after busy or a timeout")
+	command.MarkFlagsMutuallyExclusive("connections", "logs-per-publisher")
 	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls), http,\n"+
 		"or kafka (--servers are Kafka addresses; the logs are the partitions of the topics bench-r3 and bench-r5)")
 	kafkaLinger := flags.Duration("kafka-linger", defaultKafkaLinger, "the producer's linger.ms with --protocol kafka")
@@ -123,7 +129,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			}
 			defer target.Close()
 		} else if *protocol != protocolStream || settings.Connections > 1 || settings.SharesLogs ||
-			settings.RestartAfter != 0 {
+			settings.RestartAfter != 0 || settings.StartsCold {
 			settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions)
 			if err != nil {
 				return err
@@ -132,7 +138,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		settings.Replicas = logSettings.replicaCount
 		settings.RecordBytes = int(recordBytes)
 		settings.MaxRecordBytes = int(maxRecordBytes)
-		settings.AllowReordering = settings.Publishers == 0 && (noRetries || settings.NewAppender != nil)
+		settings.AllowReordering = settings.Repeats > 0 ||
+			(settings.Publishers == 0 && (noRetries || *protocol != protocolStream || settings.RestartAfter != 0))
 		settings.OnStart = func() { command.PrintErrln("load started") }
 		if showProgress {
 			settings.OnSecond = func(interval loadgen.Interval) {

@@ -2,7 +2,6 @@ package loadgen
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -44,8 +43,7 @@ func appendValue(ctx context.Context, appender Appender, log string, value []byt
 		appender.AppendAsync(ctx, log, batch, func(_ client.AppendResult, err error) { outcome <- err })
 		select {
 		case err := <-outcome:
-			isTemporary := errors.Is(err, client.ErrBusy) || errors.Is(err, client.ErrTimeout)
-			if !isTemporary || !timer.Wait(ctx, retryDelay) {
+			if !isTemporary(err) || !timer.Wait(ctx, retryDelay) {
 				return err
 			}
 		case <-ctx.Done():
@@ -92,6 +90,9 @@ func (r *run) connectAppenders(ctx context.Context) error {
 		return err
 	}
 	r.appenders.Store(appenders)
+	if r.config.StartsCold {
+		return nil
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(connectConcurrency)
 	if r.config.SharesLogs {

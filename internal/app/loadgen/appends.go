@@ -106,15 +106,41 @@ func (g *generator) submitAppend(number uint64, dueTime, lag time.Duration) {
 		request.complete(client.AppendResult{}, errNeverSent)
 		return
 	}
-	record := &request.records[0]
+	g.context.deadline = r.startTime.Add(dueTime + r.config.getDeadline())
+	r.selectAppender(number).AppendAsync(&g.context, request.log.name, r.buildBatch(&request.records, number), request.callback)
+}
+
+// buildBatch reuses the memory of records.
+func (r *run) buildBatch(records *[1]client.Record, number uint64) client.Batch {
+	record := &records[0]
 	record.Key = r.workload.appendKey(record.Key[:0], number)
 	record.Value = r.workload.buildValue(record.Value, number)
-	batch := client.Batch{Records: request.records[:]}
+	batch := client.Batch{Records: records[:]}
 	if r.config.IdempotencyKeys {
 		batch.IdempotencyKey = r.workload.formatIdempotencyKey(number)
 	}
-	g.context.deadline = r.startTime.Add(dueTime + r.config.getDeadline())
-	r.selectAppender(number).AppendAsync(&g.context, request.log.name, batch, request.callback)
+	return batch
+}
+
+func isTemporary(err error) bool {
+	return errors.Is(err, client.ErrBusy) || errors.Is(err, client.ErrTimeout)
+}
+
+// repeatAppend submits an append that has failed with err again, without a pause, up to Config.Repeats times.
+func (r *run) repeatAppend(number uint64, log string, err error) {
+	batch := r.buildBatch(new([1]client.Record), number)
+	completed := make(chan struct{}, 1)
+	for count := 0; count < r.config.Repeats && isTemporary(err); count++ {
+		r.selectAppender(number).AppendAsync(context.Background(), log, batch, func(result client.AppendResult, failure error) {
+			err = failure
+			// The refusal of a repeat says nothing about the earlier submissions.
+			if r.history != nil && (err == nil || errors.Is(err, client.ErrTimeout)) {
+				r.history.recordOutcome(number, result.Offset, err)
+			}
+			completed <- struct{}{}
+		})
+		<-completed
+	}
 }
 
 func (r *run) getRequest() *appendRequest {
@@ -136,6 +162,10 @@ func (a *appendRequest) complete(result client.AppendResult, err error) {
 	}
 	if r.history != nil {
 		r.history.recordOutcome(a.number, result.Offset, err)
+	}
+	if r.config.Repeats > 0 && isTemporary(err) {
+		number, log := a.number, a.log.name
+		r.repeats.Go(func() { r.repeatAppend(number, log, err) })
 	}
 	a.log.recordWait(a.dueTime, latency)
 	a.second.recordOutcome(a.log.groupIndex, classifyOutcome(err, latency, r.config.getDeadline()), latency)

@@ -72,6 +72,13 @@ type Config struct {
 	// SharesLogs makes each of those appenders write to every log, and not to a range of them. Before the load, each
 	// appends an empty record to every log, so that the logs know it as they know a long-running publisher.
 	SharesLogs bool
+	// StartsCold leaves those appenders unconnected until their first append of the load.
+	StartsCold bool
+	// LogsPerAppender, if not 0, limits each appender of SharesLogs to a sample of about that many logs.
+	LogsPerAppender int
+	// Repeats is how often an append that failed with busy or a timeout is submitted again. It needs IdempotencyKeys. The
+	// statistics have the outcome of the first submission.
+	Repeats int
 	// RestartAfter, if not 0, is the time in the load at which new, unconnected appenders replace all of those.
 	RestartAfter time.Duration
 
@@ -181,6 +188,11 @@ func (c *Config) validate() error {
 		return fmt.Errorf("generator count=%d needs a start time", c.Shard.Count)
 	case c.RestartAfter != 0 && c.NewAppender == nil:
 		return fmt.Errorf("restart after=%v needs separate clients for the appends", c.RestartAfter)
+	case c.LogsPerAppender < 0 || c.LogsPerAppender > maxLogs || (c.LogsPerAppender > 0 && !c.StartsCold):
+		return fmt.Errorf("logs per publisher=%d needs cold publishers, and must be between 0 and %d",
+			c.LogsPerAppender, maxLogs)
+	case c.Repeats < 0 || (c.Repeats > 0 && !c.IdempotencyKeys):
+		return fmt.Errorf("repeats=%d needs idempotency keys, and must not be negative", c.Repeats)
 	case c.ReadRate < 0 || c.ReadRate > maxRate:
 		return fmt.Errorf("read rate=%d is not between 0 and %d", c.ReadRate, maxRate)
 	case c.Deadline < 0 || c.Deadline > maxLatency:

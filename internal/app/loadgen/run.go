@@ -55,6 +55,8 @@ type run struct {
 	// isStopped means that Config.StopLatency has ended the load.
 	isStopped atomic.Bool
 	requests  sync.Pool
+	// repeats counts the appends whose repeats have not ended.
+	repeats sync.WaitGroup
 }
 
 // Run creates the logs, offers the load, waits for every outcome and verifies. It returns an error only if
@@ -175,6 +177,9 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	}
 	seconds.reportSeconds(ctx, result)
 	goroutines.Wait()
+	if ctx.Err() == nil {
+		r.repeats.Wait()
+	}
 	if err := cmp.Or(ctx.Err(), restartErr); err != nil {
 		return nil, fmt.Errorf("the load was interrupted: %w", err)
 	}

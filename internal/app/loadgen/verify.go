@@ -27,9 +27,12 @@ const (
 )
 
 func (h history) recordOutcome(number, offset uint64, err error) {
-	if err == nil {
+	switch {
+	case err == nil:
 		h[number] = flagAcknowledged | offset&offsetMask
-	} else if !errors.Is(err, client.ErrTimeout) {
+	case errors.Is(err, client.ErrTimeout):
+		h[number] = 0
+	default:
 		h[number] = flagRefused
 	}
 }
@@ -40,8 +43,11 @@ type runOutcomes struct {
 	history  history
 }
 
-// generatorID identifies a goroutine that submitted appends in order.
-type generatorID struct{ runID, index uint64 }
+// generatorID identifies a goroutine that submitted appends in order, and the appender that it gave them to.
+type generatorID struct {
+	runID, index uint64
+	connection   int
+}
 
 // logVerifier checks the records of one log.
 type logVerifier struct {
@@ -152,7 +158,7 @@ func (v *logVerifier) checkRecord(record *client.StoredRecord) {
 	}
 	word := history[number]
 	history[number] |= flagFound
-	submitter := generatorID{runID: runID, index: number % v.generatorCount}
+	submitter := generatorID{runID: runID, index: number % v.generatorCount, connection: workload.selectConnection(number)}
 	switch {
 	case word&flagFound != 0:
 		v.result.Duplicated++

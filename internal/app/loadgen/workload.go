@@ -21,6 +21,7 @@ type workload struct {
 	keyCount         uint64
 	connectionCount  int
 	sharesLogs       bool
+	logsPerAppender  int
 	schedule         schedule
 	// hotSpotInterval is 0 if the busiest log is always the first.
 	hotSpotInterval time.Duration
@@ -41,7 +42,7 @@ func newWorkload(config *Config) *workload {
 	}
 	return &workload{
 		runID: rand.Uint64() | 1, cumulativeShares: shares, keyCount: uint64(config.Keys),
-		connectionCount: config.getConnections(), sharesLogs: config.SharesLogs,
+		connectionCount: config.getConnections(), sharesLogs: config.SharesLogs, logsPerAppender: config.LogsPerAppender,
 		schedule: config.getSchedule(), hotSpotInterval: config.HotSpotInterval, minValueBytes: config.RecordBytes,
 		valueSizeRange: math.Log(float64(max(config.MaxRecordBytes, config.RecordBytes)) / float64(config.RecordBytes)),
 	}
@@ -82,6 +83,12 @@ func (w *workload) selectLogAt(number uint64, dueTime time.Duration) int {
 // selectConnection gives each connection an equal share of the load. Unless sharesLogs is set, that is on consecutive
 // logs: a busy log then has many publishers, and each publisher has few logs.
 func (w *workload) selectConnection(number uint64) int {
+	if w.logsPerAppender > 0 {
+		// The distribution has logsPerAppender strata, and each connection has an equal slice of each.
+		stratum, position := math.Modf(w.drawQuantile(number) * float64(w.logsPerAppender))
+		rotation := mixBits(w.runID^uint64(stratum+1)*stateIncrement) % uint64(w.connectionCount)
+		return (w.findConnection(position) + int(rotation)) % w.connectionCount
+	}
 	if w.sharesLogs {
 		return int(mixBits(^w.hashNumber(number)) % uint64(w.connectionCount))
 	}

@@ -61,3 +61,24 @@ func TestEveryPublisherClientWritesToEveryLog(t *testing.T) {
 	}
 	require.Len(t, pairs, logCount*clientCount)
 }
+
+func TestEachPublisherHasAnEqualLoadOnASampleOfTheLogs(t *testing.T) {
+	const publisherCount, sampleSize, appendCount = 300, 20, 300_000
+	w := newWorkload(&Config{
+		Logs: 1000, Zipf: 0.8, RecordBytes: 16, Connections: publisherCount, SharesLogs: true, LogsPerAppender: sampleSize,
+	})
+	var appendCounts [publisherCount]int
+	var logs [publisherCount]map[int]bool
+	for number := range uint64(appendCount) {
+		publisher := w.selectConnection(number)
+		appendCounts[publisher]++
+		if logs[publisher] == nil {
+			logs[publisher] = map[int]bool{}
+		}
+		logs[publisher][w.selectLog(number)] = true
+	}
+	for publisher := range publisherCount {
+		require.InEpsilon(t, appendCount/publisherCount, appendCounts[publisher], 0.25)
+		require.InEpsilon(t, sampleSize, len(logs[publisher]), 0.6)
+	}
+}
