@@ -30,7 +30,8 @@ func findViolation(previous, next *state, onlyViolation string) string {
 	if isBroken(ViolationMinority, counted.isMajorityOf(c.voters) || counted.isMajorityOf(c.outgoing)) {
 		return ViolationMinority
 	}
-	deleted := previous.selectWithCommittedRange(previous.copies) &^ counted
+	// An earlier leader may overwrite a copy that no commit has counted, which also removes the range's index.
+	deleted := next.selectWithCommittedRange(previous.selectWithCommittedRange(previous.copies)) &^ counted
 	wasVoterOfRange := previous.isRangeCommitted() && deleted != 0 && deleted&next.listVotersSinceRange() != 0
 	if isBroken(ViolationDeletion, !wasVoterOfRange || counted.count() >= voterCount) {
 		return ViolationDeletion

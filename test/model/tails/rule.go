@@ -9,6 +9,7 @@ const (
 
 	ChangeWithoutHistory Defect = "the voters change whoever has the range"
 	CountAtEarlierIndex  Defect = "the copies are counted up to an index before the commit index"
+	CountEarlierTerms    Defect = "a copy counts although its replica has not followed this leader"
 	CountRemovedHolders  Defect = "a removed holder counts as a voter's copy"
 	TailDropsEntries     Defect = "a tail replaces acknowledged entries"
 	TailEndsRestriction  Defect = "a tail ends a rolled-back replica's restriction"
@@ -18,11 +19,18 @@ const (
 )
 
 // getReportedCopies returns the replicas that may have told the leader with log that they have every range up to index.
-func (s *state) getReportedCopies(log *entryLog, index uint8) replicaSet {
+// A replica that has not reached that leader's term could still let an earlier leader overwrite its copy.
+func (d Defect) getReportedCopies(s *state, log *entryLog, index uint8) replicaSet {
 	if rangeIndex := log.findLast(kindRange); rangeIndex == 0 || rangeIndex > index {
 		return ^replicaSet(0)
 	}
-	return s.selectWithCommittedRange(s.copies) | s.lostCopies
+	copies := s.selectWithCommittedRange(s.copies)
+	for replicaIndex, reporter := range s.replicas {
+		if reporter.term < log.getLastTerm() && d != CountEarlierTerms {
+			copies &^= newReplicaSet(replicaIndex)
+		}
+	}
+	return copies | s.lostCopies
 }
 
 // canEnterJoint reports whether the leader with log may begin a change to voters. Leaving needs no condition: whatever
@@ -32,12 +40,12 @@ func (d Defect) canEnterJoint(s *state, log *entryLog, voters replicaSet) bool {
 	if voters&c.released != 0 && d != ReturnAfterRelease {
 		return false
 	}
-	copies := s.getReportedCopies(log, s.committed.length)
+	copies := d.getReportedCopies(s, log, s.committed.length)
 	switch d {
 	case ChangeWithoutHistory:
 		return true
 	case CountAtEarlierIndex:
-		return s.getReportedCopies(log, max(s.committed.length, 1)-1).isMajorityOf(voters)
+		return d.getReportedCopies(s, log, max(s.committed.length, 1)-1).isMajorityOf(voters)
 	case CountRemovedHolders:
 		return (copies & (voters | c.voters | c.holders)).count() > voterCount/2
 	default:
@@ -48,7 +56,7 @@ func (d Defect) canEnterJoint(s *state, log *entryLog, voters replicaSet) bool {
 // canRelease reports whether the leader with log may permit the holders to delete their copies.
 func (d Defect) canRelease(s *state, log *entryLog) bool {
 	c := log.computeConfiguration()
-	copies := s.getReportedCopies(log, log.findLast(kindLeave))
+	copies := d.getReportedCopies(s, log, log.findLast(kindLeave))
 	return c.voters&^copies == 0 || (copies.isMajorityOf(c.voters) && d == ReleaseAfterMajority)
 }
 

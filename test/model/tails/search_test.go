@@ -1,6 +1,7 @@
 package tails
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"strings"
@@ -41,6 +42,7 @@ func TestEachRuleIsNecessary(t *testing.T) {
 	for _, config := range []Config{
 		{Defect: ChangeWithoutHistory, OnlyViolation: ViolationMinority},
 		{Defect: CountAtEarlierIndex, OnlyViolation: ViolationMinority},
+		{Defect: CountEarlierTerms, OnlyViolation: ViolationMinority, LogLength: 5, ChangeCount: 1, ElectionCount: 2},
 		{Defect: CountRemovedHolders, OnlyViolation: ViolationMinority},
 		{Defect: TailDropsEntries, OnlyViolation: ViolationLoss, FaultCount: 1},
 		{Defect: TailEndsRestriction, OnlyViolation: ViolationLoss, FaultCount: 2},
@@ -51,8 +53,8 @@ func TestEachRuleIsNecessary(t *testing.T) {
 		t.Run(string(config.Defect), func(t *testing.T) {
 			t.Parallel()
 			config.ReplicaCount = 4
-			config.LogLength = 7
-			config.ChangeCount = 2
+			config.LogLength = cmp.Or(config.LogLength, 7)
+			config.ChangeCount = cmp.Or(config.ChangeCount, 2)
 			result := Search(config)
 			require.Equal(t, config.OnlyViolation, result.Violation)
 			t.Logf("stateCount=%d: %s", result.StateCount, strings.Join(result.Trace, "; "))
