@@ -351,7 +351,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
 - [roster-2: KafkaJS consumers stop after two minutes without a coordinator (open)](bug-roster-2-long-split.md)
-- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link (partly open)](bug-roster-3-stale-coordinator.md)
+- [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link](bug-roster-3-stale-coordinator.md)
 - [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
 - [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
@@ -398,7 +398,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
 - [unknown-producer: an idempotent librdkafka producer stops after a failover](bug-unknown-producer-librdkafka.md)
-- [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (open)](bug-unlisted-cursor-group-deletion.md)
+- [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set`](bug-unlisted-cursor-group-deletion.md)
 - [unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery](bug-unrecorded-recovery-and-shrink.md)
 - [unseen-leader: the status called a log unavailable that took appends](bug-unseen-leader-false-unavailable.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)

@@ -4,5 +4,5 @@
   Metadata took 500 ms. librdkafka with the documented timeout of 400 ms then got no acknowledgement for over 2 s in 5 of 10 runs.
 - **Cause:** the confirmation of a known leader waited as long as the search for an unknown one, and Metadata runs two lookups.
 - **Fix:** a lookup that only confirms waits 25 ms. The longest gap was then 0.45 s in 5 runs.
-- **Cost:** roster-3 remains at longer round trips.
+- **Cost:** roster-3 remained at longer round trips, until its second fix.
 - **Test:** `TestMetadataBesideADeadNodeWaitsOnlyBrieflyForASilentLeader`.

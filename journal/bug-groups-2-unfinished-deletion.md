@@ -18,6 +18,6 @@ revisions at the same entry (state version 3). The fencing token could not serve
 **Cost.** Two reads per cursor, and 32 more bytes of memory for each. A leader that has not yet learned of cluster version 3 sets no revision, so for that
 moment of an upgrade only offsets are compared.
 
-**Tests.** `TestUnstoredDeletionEndsWithItsRequest`, `TestUnfinishedDeletionKeepsALaterCursor`, `TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites`,
+**Tests.** `TestUnfinishedDeletionKeepsALaterCursor`, `TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites`,
 `TestDeletionInAnUnavailablePartitionDecidesNothing`, `TestUnfinishedDeletionKeepsACursorThatIsSetToTheSameOffset`,
 `TestCursorRevisionChangesWithEachUpdateAndSurvivesARestore` and `TestCursorRevisionChangesOnlyWithAnUpdate`.

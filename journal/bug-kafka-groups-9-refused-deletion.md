@@ -16,5 +16,4 @@ taken effect. That attempt then precedes the join, and has deleted every offset.
 **Cost.** One more append to the group log, in format 2. Below cluster version 3 the decision stays in memory, until its request ends. A partition that becomes
 unavailable during a deletion keeps the group from committing in that topic. See also [the regressions of this fix](bug-groups-2-unfinished-deletion.md).
 
-**Tests.** `TestJoinCannotInterruptADeletion`, `TestDeletionIsAtomicAcrossAChangeOfCoordinator`, `TestDeletionThatWasNotStoredKeepsTheOffset` and
-`TestDeletionKeepsFormatVersion1BeforeClusterVersion3`.
+**Tests.** `TestJoinCannotInterruptADeletion`, `TestDeletionIsAtomicAcrossAChangeOfCoordinator` and `TestDeletionThatWasNotStoredKeepsTheOffset`.

@@ -80,6 +80,41 @@ func (c *Cluster) FindLeaders(
 	return leaders
 }
 
+// ConfirmLeaders returns the leaders of those of logs whose leader has named itself before ctx ends. It does not ask
+// skippedNodes.
+func (c *Cluster) ConfirmLeaders(
+	ctx context.Context, localNode *node.Node, logs []*catalog.Log, skippedNodes []ids.NodeID,
+) map[ids.LogID]ids.NodeID {
+	localID := c.NodeID()
+	leaders := make(map[ids.LogID]ids.NodeID, len(logs))
+	queries := map[ids.NodeID][]uint64{}
+	for _, log := range logs {
+		if log.ReplicaOn(localID) != 0 && localNode.FindLeadership(log.ID).Node == localID {
+			leaders[log.ID] = localID
+			continue
+		}
+		for replica := range log.Replicas() {
+			if id := replica.Node(); id != localID && !slices.Contains(skippedNodes, id) {
+				queries[id] = append(queries[id], uint64(log.ID))
+			}
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan []logLeader, len(queries))
+	for id, logIDs := range queries {
+		go func() {
+			answers <- slices.DeleteFunc(c.queryLeaders(ctx, id, logIDs), func(answer logLeader) bool { return answer.Node != id })
+		}()
+	}
+	for remainingCount := len(queries); remainingCount > 0 && len(leaders) < len(logs); remainingCount-- {
+		for _, answer := range <-answers {
+			leaders[answer.log] = answer.Node
+		}
+	}
+	return leaders
+}
+
 // queryLeaders returns what a node has answered before any failure.
 func (c *Cluster) queryLeaders(ctx context.Context, id ids.NodeID, logIDs []uint64) []logLeader {
 	peer, err := c.dialNode(id)

@@ -18,8 +18,14 @@ import (
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
-// synchronizeTimeout limits how long unknown topics delay the metadata of known ones.
-const synchronizeTimeout = 300 * time.Millisecond
+const (
+	// synchronizeTimeout limits how long unknown topics delay the metadata of known ones.
+	synchronizeTimeout = 300 * time.Millisecond
+	// coordinatorTimeout limits the confirmation of the coordinators. briefCoordinatorTimeout replaces it in a request that
+	// names topics, as a producer's does: the responses to its appends wait behind it.
+	coordinatorTimeout      = 250 * time.Millisecond
+	briefCoordinatorTimeout = 25 * time.Millisecond
+)
 
 // getMetadata never creates a topic.
 func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.MetadataRequest) *kmsg.MetadataResponse {
@@ -61,7 +67,7 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	possibleLeaders := listPossibleLeaders(response)
 	if len(offline) > 0 {
 		// Clients send ListGroups only to the listed brokers.
-		maps.Copy(possibleLeaders, s.findPossibleCoordinators(ctx, sender.node, state, suspected))
+		maps.Copy(possibleLeaders, s.findPossibleCoordinators(ctx, sender.node, state, request, suspected))
 	}
 	for _, member := range state.Nodes() {
 		if isBroker(member) && (!offline[member.ID] || possibleLeaders[member.ID]) {
@@ -73,21 +79,28 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	return response
 }
 
-// findPossibleCoordinators returns the leaders of the group logs. For a log without a known leader, it returns the suspected
-// voters if they are a majority, as listPossibleLeaders does.
+// findPossibleCoordinators returns a superset of the suspected nodes that lead a group log. It includes every replica of a
+// log whose leader has not answered, so a listing of groups fails rather than omit some.
 func (s *Server) findPossibleCoordinators(
-	ctx context.Context, localNode *node.Node, state *catalog.State, suspected []ids.NodeID,
+	ctx context.Context, localNode *node.Node, state *catalog.State, request *kmsg.MetadataRequest, suspected []ids.NodeID,
 ) map[ids.NodeID]bool {
-	logs := s.groups.ListLogs(state)
-	leaders := s.config.Cluster.FindLeaders(ctx, localNode, logs, suspected)
-	offline := listOfflineNodes(suspected, state, nil)
-	var groupTopic kmsg.MetadataResponseTopic
-	for _, log := range logs {
-		groupTopic.Partitions = append(groupTopic.Partitions, describePartition(state, log, leaders, offline))
+	timeout := coordinatorTimeout
+	if len(request.Topics) > 0 {
+		timeout = briefCoordinatorTimeout
 	}
-	coordinators := listPossibleLeaders(&kmsg.MetadataResponse{Topics: []kmsg.MetadataResponseTopic{groupTopic}})
-	for _, leader := range leaders {
-		coordinators[leader.Node] = true
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	logs := slices.DeleteFunc(s.groups.ListLogs(state), func(log *catalog.Log) bool {
+		return !slices.ContainsFunc(suspected, func(id ids.NodeID) bool { return log.ReplicaOn(id) != 0 })
+	})
+	leaders := s.config.Cluster.ConfirmLeaders(ctx, localNode, logs, suspected)
+	coordinators := map[ids.NodeID]bool{}
+	for _, log := range logs {
+		if _, isConfirmed := leaders[log.ID]; !isConfirmed {
+			for replica := range log.Replicas() {
+				coordinators[replica.Node()] = true
+			}
+		}
 	}
 	return coordinators
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -87,9 +86,22 @@ func TestGroupIsListedAfterItsCoordinatorMovesBehindACutLink(t *testing.T) {
 func TestDistantNodeListsACoordinatorThatHasMovedBehindACutLink(t *testing.T) {
 	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) {
 		bootstrap := moveCoordinatorBehindACutLink(t, c, coordinator)
-		c.Network.SetLink(coordinator.Name, bootstrap.Name, network.Conditions{Delay: 40 * time.Millisecond})
-		metadata := connectBroker(t, c, bootstrap).call(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}})
-		knownbug.ExpectFailure(t, "roster-3", func(t require.TestingT) { require.Len(t, metadata.(*kmsg.MetadataResponse).Brokers, 3) })
+		for _, delay := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond} {
+			c.Network.SetLink(coordinator.Name, bootstrap.Name, network.Conditions{Delay: delay})
+			metadata := connectBroker(t, c, bootstrap).call(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{}})
+			require.Len(t, metadata.(*kmsg.MetadataResponse).Brokers, 3)
+			require.Len(t, connectBroker(t, c, bootstrap).getMetadata(topicName).Brokers, 3)
+		}
+	})
+}
+
+func TestDistantNodeListsGroupsBesideADeadNode(t *testing.T) {
+	runWithGroup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, coordinator *virtual.Node) {
+		others := c.ListOthers(coordinator)
+		others[1].Kill()
+		c.Network.SetLink(coordinator.Name, others[0].Name, network.Conditions{Delay: 150 * time.Millisecond})
+		time.Sleep(4 * time.Second)
+		require.NotContains(t, requireCompleteListing(t, c, others[0]), others[1].Name)
 	})
 }
 

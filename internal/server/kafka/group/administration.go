@@ -146,9 +146,14 @@ func (s *Service) DeleteGroups(
 		if err := cmp.Or(client.checkChangeDeadline(), g.checkDeletion(), catalogErr); err != nil {
 			return nil, err
 		}
+		if slices.ContainsFunc(g.FetchedTopics, func(topic string) bool {
+			return len(s.config.ListPartitions(topic)) > 0 && !s.hasTopicRight(client, catalog.RightCursor, topic)
+		}) {
+			return nil, kerr.GroupAuthorizationFailed
+		}
 		return s.listGroupCursors(g), nil
 	}
-	decisions, errs := make([]deletionDecision, len(names)), make([]error, len(names))
+	topics, errs := make([][]string, len(names)), make([]error, len(names))
 	// All deletions are decided first, and concurrently, so that one with an unavailable partition makes no other late.
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDecisions)
@@ -156,7 +161,7 @@ func (s *Service) DeleteGroups(
 		errs[index] = ctx.Err()
 		if errs[index] == nil {
 			calls.Go(func() error {
-				decisions[index], errs[index] = s.decideDeletion(ctx, client, name, check)
+				topics[index], errs[index] = s.decideDeletion(ctx, client, name, check)
 				return nil
 			})
 		}
@@ -165,7 +170,7 @@ func (s *Service) DeleteGroups(
 	response := &kmsg.DeleteGroupsResponse{}
 	for index, name := range names {
 		if errs[index] == nil {
-			errs[index] = s.executeDeletion(ctx, name, decisions[index])
+			errs[index] = s.finishDeletions(ctx, name, topics[index])
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{
 			Group: name, ErrorCode: GetErrorCode(errs[index]),
@@ -180,7 +185,7 @@ func (s *Service) listGroupCursors(g *group) map[string][]*partitionCursor {
 	for topic := range g.deletions {
 		topicCursors[topic] = nil
 	}
-	for _, topic := range g.OffsetTopics {
+	for _, topic := range g.listCursorTopics() {
 		topicCursors[topic] = nil
 		for _, log := range s.config.ListPartitions(topic) {
 			if log != nil {

@@ -72,7 +72,7 @@ func (c *coordinator) runLocked(action func(ctx context.Context) error) error {
 
 func (c *coordinator) loadGroups(ctx context.Context, current history) (err error) {
 	c.unloadGroups()
-	c.log = groupLog{history: current, maxAppendBytes: c.config.MaxAppendBytes, cluster: c.config.Cluster}
+	c.log = groupLog{history: current, maxAppendBytes: c.config.MaxAppendBytes}
 	c.groups, err = c.log.loadGroups(ctx)
 	for name, g := range c.groups {
 		c.usedBytes += g.computeBytes()

@@ -30,14 +30,6 @@ type offsetDeletion struct {
 // cursorValue identifies the last update of a cursor. See weirv1.Cursor.
 type cursorValue struct{ Offset, Revision uint64 }
 
-// deletionDecision is what one request has decided for one group.
-type deletionDecision struct {
-	// deletions is indexed by topic.
-	deletions map[string]offsetDeletion
-	// isStored is false below ids.ClusterVersion3. See storedGroup.
-	isStored bool
-}
-
 var (
 	errPendingDeletion  = fmt.Errorf("offsets of the topic are being deleted: %w", kerr.CoordinatorLoadInProgress)
 	errReplacedDeletion = errors.New("another request has finished or extended the deletion")
@@ -46,24 +38,24 @@ var (
 
 // decideDeletion deletes nothing yet. It calls check, reads the cursors that check returns by topic, and decides to
 // delete them if check still allows it. check may exclude a cursor by setting its error. After an error of a cursor's
-// log, nothing is decided.
+// log, nothing is decided. The caller passes topics to finishDeletions.
 func (s *Service) decideDeletion(
 	ctx context.Context, client Client, name string, check func(g *group) (map[string][]*partitionCursor, error),
-) (decision deletionDecision, err error) {
+) (topics []string, err error) {
 	var topicCursors map[string][]*partitionCursor
 	err = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) (err error) {
 		topicCursors, err = check(g)
 		return err
 	})
 	if err != nil {
-		return decision, err
+		return nil, err
 	}
 	cursors := slices.Concat(slices.Collect(maps.Values(topicCursors))...)
 	cursors = slices.DeleteFunc(cursors, hasError)
 	s.fetchCursors(ctx, name, cursors)
 	for _, cursor := range cursors {
 		if cursor.err != nil && !isUnknownPartition(cursor) {
-			return decision, errors.Join(kerr.CoordinatorLoadInProgress, cursor.err)
+			return nil, errors.Join(kerr.CoordinatorLoadInProgress, cursor.err)
 		}
 	}
 	err = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
@@ -77,34 +69,13 @@ func (s *Service) decideDeletion(
 				g.beginDeletion(topic, deleted, s.config.ListPartitions(topic))
 			}
 		}
-		decision.deletions = g.selectDeletions(slices.Collect(maps.Keys(topicCursors)))
-		decision.isStored = canStoreDeletions(s.config.Cluster)
+		topics = slices.Collect(maps.Keys(g.selectDeletions(slices.Collect(maps.Keys(topicCursors)))))
 		return nil
 	})
-	return decision, err
+	return topics, err
 }
 
 func hasError(cursor *partitionCursor) bool { return cursor.err != nil }
-
-// executeDeletion carries out decision. A decision that is not stored ends with the call, even after an error: another
-// coordinator would accept commits without finishing it.
-func (s *Service) executeDeletion(ctx context.Context, name string, decision deletionDecision) error {
-	if decision.isStored {
-		return s.finishDeletions(ctx, name, slices.Collect(maps.Keys(decision.deletions)))
-	}
-	err := s.deleteCursors(ctx, name, decision.deletions)
-	if err != nil {
-		// An error unloads the group, which also drops the deletions.
-		_ = s.updateGroup(name, func(g *group, _ int) error {
-			maps.DeleteFunc(g.deletions, func(topic string, deletion offsetDeletion) bool {
-				return deletion.ID == decision.deletions[topic].ID
-			})
-			g.needsStore = true // The cluster version may have risen since the decision.
-			return nil
-		})
-	}
-	return err
-}
 
 // beginDeletion decides to delete the cursors in deleted, which are in some of the partitions of topic.
 func (g *group) beginDeletion(topic string, deleted []*partitionCursor, partitions []*catalog.Log) {

@@ -7,7 +7,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // runWithDeletion runs test with each request that deletes the offset 5 of an empty group.
@@ -32,14 +31,6 @@ func (c *fakeCluster) runAfterWrites(writeCount int, action func()) {
 	}
 }
 
-func (c *fakeCluster) setClusterVersion2() {
-	version2 := &catalog.Delta{ClusterVersion: ids.ClusterVersion2}
-	for _, log := range c.state.Logs() {
-		version2.PutLogs = append(version2.PutLogs, *log)
-	}
-	c.state = new(catalog.State).Apply(version2)
-}
-
 // interruptDeletion makes the partition unavailable from the decision of deleteOffset until its response.
 func interruptDeletion(t *testing.T, cluster *fakeCluster, service *Service, deleteOffset func() error) {
 	cluster.beforeWrite = func() {
@@ -56,16 +47,6 @@ func (c *fakeCluster) setCursor(offset uint64) {
 	defer c.mutex.Unlock()
 	c.tokens[key]++
 	c.cursors[key] = &offset
-}
-
-func TestUnstoredDeletionEndsWithItsRequest(t *testing.T) {
-	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
-		cluster.setClusterVersion2()
-		interruptDeletion(t, cluster, first.service, deleteOffset)
-		// The offset is the one that the deletion read, so a comparison cannot protect it.
-		require.NoError(t, newConsumer(t, cluster.startService()).commitOffset(5))
-		first.requireOffset(5)
-	})
 }
 
 func TestUnfinishedDeletionKeepsALaterCursor(t *testing.T) {
@@ -150,17 +131,6 @@ func TestDeletionThatWasNotStoredKeepsTheOffset(t *testing.T) {
 		require.ErrorIs(t, deleteOffset(), kerr.NotCoordinator)
 		require.ErrorIs(t, successor.deleteGroup(), kerr.NonEmptyGroup)
 		successor.requireOffset(5)
-	})
-}
-
-func TestDeletionKeepsFormatVersion1BeforeClusterVersion3(t *testing.T) {
-	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
-		cluster.setClusterVersion2()
-		require.NoError(t, deleteOffset())
-		first.requireOffset(noOffset)
-		for _, stored := range cluster.records {
-			require.EqualValues(t, formatVersion1, stored.Value[0])
-		}
 	})
 }
 

@@ -120,7 +120,7 @@ func findRecoveryGeneration(log *catalog.Log, offsetEpoch int32) (uint32, error)
 func (s *Service) OffsetFetch(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
 ) *kmsg.OffsetFetchResponse {
-	topics, groupErr := s.selectFetchedTopics(ctx, client, request)
+	topics, listedTopics, groupErr := s.selectFetchedTopics(ctx, client, request)
 	cursors := s.findCursors(client, catalog.RightRead, topics)
 	if groupErr == nil {
 		s.timeouts.failCursorsIfQueued(client, cursors)
@@ -136,6 +136,9 @@ func (s *Service) OffsetFetch(
 			s.fetchCursors(ctx, request.Group, cursors)
 			groupErr = findTransientError(cursors)
 		}
+	}
+	if groupErr == nil {
+		groupErr = s.adoptCursors(client, request.Group, topics, cursors, listedTopics)
 	}
 	if s.isRevoked(client) {
 		groupErr = kerr.GroupAuthorizationFailed
@@ -160,6 +163,31 @@ func (s *Service) OffsetFetch(
 	return response
 }
 
+// adoptCursors makes the group's listing and deletion cover the cursors of topics that exist outside listedTopics. Only the
+// native API can have created them. It skips a topic in which client could not commit.
+func (s *Service) adoptCursors(
+	client Client, name string, topics []kmsg.OffsetFetchRequestTopic, cursors []*partitionCursor, listedTopics []string,
+) error {
+	var adopted []string
+	for _, topic := range topics {
+		_, isListed := slices.BinarySearch(listedTopics, topic.Topic)
+		if !isListed && slices.ContainsFunc(cursors[:len(topic.Partitions)], hasOffset) &&
+			s.hasTopicRight(client, catalog.RightCursor, topic.Topic) {
+			adopted = append(adopted, strings.Clone(topic.Topic))
+		}
+		cursors = cursors[len(topic.Partitions):]
+	}
+	if len(adopted) == 0 {
+		return nil
+	}
+	return s.updateGroup(name, func(g *group, freeBytes int) error {
+		g.addFetchedTopics(adopted, freeBytes)
+		return nil
+	})
+}
+
+func hasOffset(cursor *partitionCursor) bool { return cursor.err == nil && cursor.offset != nil }
+
 // markForRetry replaces the copy in fetched of a retriable error of the group. If its assignment has changed since the
 // request, librdkafka abandons a partition after any error but UNSTABLE_OFFSET_COMMIT. It then continues from the
 // offset in the response, so noOffset would make it apply auto.offset.reset. Sarama must get the original error:
@@ -176,7 +204,7 @@ func markForRetry(fetched *kmsg.OffsetFetchResponseTopicPartition) {
 func (s *Service) CountOffsetPartitions(client Client, name string) (count int) {
 	// The OffsetFetch reports the error.
 	_ = s.accessGroup(client, catalog.RightMonitor, name, func(g *group, _ int) error {
-		for _, topic := range g.OffsetTopics {
+		for _, topic := range g.listCursorTopics() {
 			count += s.config.Cluster.Catalog().CountPartitions(topic)
 		}
 		return nil
@@ -185,17 +213,19 @@ func (s *Service) CountOffsetPartitions(client Client, name string) (count int) 
 }
 
 // selectFetchedTopics returns the partitions that request asks for, once no deletion of their offsets is unfinished.
+// listedTopics is the group's listCursorTopics.
 func (s *Service) selectFetchedTopics(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
-) ([]kmsg.OffsetFetchRequestTopic, error) {
+) (_ []kmsg.OffsetFetchRequestTopic, listedTopics []string, err error) {
 	var names []string
 	for _, topic := range request.Topics {
 		names = append(names, topic.Topic)
 	}
 	hasDeletion := false
-	err := s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
+	err = s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
+		listedTopics = g.listCursorTopics()
 		if request.Topics == nil {
-			names = g.OffsetTopics
+			names = listedTopics
 		}
 		hasDeletion = g.selectDeletions(names) != nil
 		return nil
@@ -204,12 +234,12 @@ func (s *Service) selectFetchedTopics(
 		err = s.finishDeletions(ctx, request.Group, names)
 	}
 	if err != nil || request.Topics != nil {
-		return request.Topics, err
+		return request.Topics, listedTopics, err
 	}
 	if err := s.synchronizeCatalog(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.listAllPartitions(names), nil
+	return s.listAllPartitions(names), listedTopics, nil
 }
 
 func (s *Service) synchronizeCatalog(ctx context.Context) error {
@@ -274,7 +304,7 @@ func (s *Service) OffsetDelete(
 			topicCursors[index] = append(topicCursors[index], access.findCursor(partition.Partition))
 		}
 	}
-	decision, err := s.decideDeletion(ctx, client, request.Group, func(g *group) (map[string][]*partitionCursor, error) {
+	decidedTopics, err := s.decideDeletion(ctx, client, request.Group, func(g *group) (map[string][]*partitionCursor, error) {
 		if err := cmp.Or(client.checkChangeDeadline(), catalogErr); err != nil {
 			return nil, err
 		}
@@ -298,7 +328,7 @@ func (s *Service) OffsetDelete(
 		return deleted, nil
 	})
 	if err == nil {
-		err = s.executeDeletion(ctx, request.Group, decision)
+		err = s.finishDeletions(ctx, request.Group, decidedTopics)
 	}
 	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(err)}
 	if response.ErrorCode != 0 {

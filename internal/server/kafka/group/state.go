@@ -38,6 +38,9 @@ type group struct {
 	Members map[string]*member
 	// OffsetTopics is sorted, and includes every topic in which the group has a committed offset.
 	OffsetTopics []string
+	// FetchedTopics is sorted, and has the other topics in which OffsetFetch has returned a cursor as the group's offset.
+	// Members need no rights on them, because a monitor's request can add any topic.
+	FetchedTopics []string `json:",omitempty"`
 
 	// deletions is indexed by topic. See storedGroup.
 	deletions map[string]offsetDeletion
@@ -118,7 +121,7 @@ func newGroup() *group { return &group{Phase: phaseEmpty, Members: map[string]*m
 
 // isDead reports whether the group has nothing worth keeping.
 func (g *group) isDead() bool {
-	return len(g.Members) == 0 && len(g.OffsetTopics) == 0 && len(g.deletions) == 0
+	return len(g.Members) == 0 && len(g.OffsetTopics) == 0 && len(g.FetchedTopics) == 0 && len(g.deletions) == 0
 }
 
 func (g *group) listMemberIDs() []string { return slices.Sorted(maps.Keys(g.Members)) }
@@ -195,14 +198,41 @@ func (g *group) addOffsetTopics(topics []string, freeBytes int) error {
 		return kerr.InvalidCommitOffsetSize
 	}
 	g.OffsetTopics = slices.Clone(merged)
+	g.FetchedTopics = subtractNames(g.FetchedTopics, merged)
 	g.needsStore = true
 	return nil
 }
 
+// addFetchedTopics adds none if they exceed freeBytes, in which case the group cannot commit in them either.
+func (g *group) addFetchedTopics(topics []string, freeBytes int) {
+	added := subtractNames(topics, g.listCursorTopics())
+	if len(added) > 0 && computeNameBytes(added) <= freeBytes {
+		g.FetchedTopics = slices.Clone(listDistinctNames(slices.Concat(g.FetchedTopics, added)))
+		g.needsStore = true
+	}
+}
+
+// listCursorTopics returns, in order, every topic in which the group has committed or fetched an offset.
+func (g *group) listCursorTopics() []string {
+	if len(g.FetchedTopics) == 0 {
+		return g.OffsetTopics
+	}
+	return listDistinctNames(slices.Concat(g.OffsetTopics, g.FetchedTopics))
+}
+
+// subtractNames returns a copy of names without those in sortedNames.
+func subtractNames(names, sortedNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isFound := slices.BinarySearch(sortedNames, name)
+		return isFound
+	})
+}
+
 func (g *group) removeOffsetTopics(isRemoved func(topic string) bool) {
-	formerCount := len(g.OffsetTopics)
+	formerCount := len(g.OffsetTopics) + len(g.FetchedTopics)
 	g.OffsetTopics = slices.DeleteFunc(slices.Clone(g.OffsetTopics), isRemoved) // Requests keep the former slice.
-	g.needsStore = g.needsStore || len(g.OffsetTopics) < formerCount
+	g.FetchedTopics = slices.DeleteFunc(g.FetchedTopics, isRemoved)
+	g.needsStore = g.needsStore || len(g.OffsetTopics)+len(g.FetchedTopics) < formerCount
 }
 
 func (g *group) isSubscribed(topic string) bool {
@@ -215,7 +245,7 @@ func (g *group) isSubscribed(topic string) bool {
 }
 
 func (g *group) computeBytes() int {
-	total := objectOverheadBytes + len(g.ProtocolType) + computeNameBytes(g.OffsetTopics)
+	total := objectOverheadBytes + len(g.ProtocolType) + computeNameBytes(g.OffsetTopics) + computeNameBytes(g.FetchedTopics)
 	for _, m := range g.Members {
 		total += m.computeBytes()
 	}

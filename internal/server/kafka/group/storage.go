@@ -32,15 +32,10 @@ const (
 	minCompactionBytes  = 256 << 10
 )
 
-// storedGroup is the JSON of a group. Deletions are stored only from ids.ClusterVersion3 on: an earlier coordinator
-// would accept commits without finishing them.
+// storedGroup is the JSON of a group.
 type storedGroup struct {
 	*group
 	Deletions map[string]offsetDeletion `json:",omitempty"`
-}
-
-func canStoreDeletions(cluster Cluster) bool {
-	return cluster.Catalog().ClusterVersion() >= ids.ClusterVersion3
 }
 
 // Node is the part of *node.Node that keeps the group logs.
@@ -66,7 +61,6 @@ type groupLog struct {
 	// writtenBytes is the size of the records that were loaded, or stored since the last compaction began.
 	writtenBytes   int
 	maxAppendBytes int
-	cluster        Cluster
 	// uncompactedNames lists the groups that may have no record at or after compactionOffset.
 	uncompactedNames []string
 	compactionOffset uint64
@@ -155,7 +149,7 @@ func (g *group) selectStoredState() *group {
 // storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
 func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
 	stored, version := storedGroup{group: g.selectStoredState()}, byte(formatVersion1)
-	if len(g.deletions) > 0 && canStoreDeletions(l.cluster) {
+	if len(g.deletions) > 0 {
 		stored.Deletions, version = g.deletions, formatVersion
 	}
 	text, err := json.Marshal(stored)
@@ -179,7 +173,7 @@ func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error 
 		if err != nil {
 			return err
 		}
-		l.nextOffset++
+		l.nextOffset = result.Offset + 1
 		l.writtenBytes += recordOverheadBytes + len(part)
 	}
 	return nil
