@@ -147,7 +147,7 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	}
 	index := max(uint64(status.ID.Generation()), status.LastIndex>>salvageIndexShift+1) << salvageIndexShift
 	keyWindow := cmp.Or(convertSettings(settings).KeyWindow, replica.DefaultKeyWindow)
-	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow, n.config.GetClusterVersion())
+	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
 	if err != nil {
 		return err
 	}

@@ -229,7 +229,7 @@ func TestDeleteAndOrphans(t *testing.T) {
 func TestThrottleIsSharedFairly(t *testing.T) {
 	for _, throttle := range []Throttle{{BytesPerSecond: 100 * 1050}, {EntriesPerSecond: 100}} {
 		synctest.Test(t, func(t *testing.T) {
-			h := newHistory(t, 1, 0)
+			h := newHistoryInFormat(t, 1, 0, false) // All its entries have one size.
 			h.addAppends(t, 500, 1000)
 			n := startReplica(t, vfs.NewMemFS(), h, 0)
 			const quietLog = testLog + 1

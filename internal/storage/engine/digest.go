@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -85,7 +86,7 @@ func (l *appliedLog) computeStateHash(index uint64) uint64 {
 
 // getDigest leaves StateHash unknown.
 func (v *view) getDigest() Digest {
-	return Digest{AppliedIndex: v.index, NextOffset: v.extent.End.Offset, Hash: v.extent.End.Hash, Sample: v.samples[0]}
+	return Digest{AppliedIndex: v.index, NextOffset: v.extent.End.Offset, Hash: v.recordsHash, Sample: v.samples[0]}
 }
 
 // GetDigest returns the digest of the log's applied state. It does not wait for the disk.
@@ -134,10 +135,28 @@ func (v *view) checkRecords(ctx context.Context, other Digest) error {
 	case local.AppliedIndex < other.AppliedIndex && local.NextOffset <= other.NextOffset:
 		return ErrNotApplied
 	case local.AppliedIndex > other.AppliedIndex && local.NextOffset >= other.NextOffset:
-		position, err := v.store.SeekOffsetInClass(ctx, iosched.Maintenance, other.NextOffset, v.extent.End)
-		if err != nil || (position.Offset == other.NextOffset && position.Hash == other.Hash) {
+		hash, err := v.findRecordsHash(ctx, iosched.Maintenance, other.NextOffset)
+		if !errors.Is(err, ErrNotApplied) && (err != nil || hash == other.Hash) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: the history up to %+v does not contain %+v", store.ErrDiverged, local, other)
+}
+
+// findRecordsHash returns the running hash after the frame whose records end at nextOffset, or ErrNotApplied if there is none.
+func (v *view) findRecordsHash(ctx context.Context, class iosched.Class, nextOffset uint64) (uint64, error) {
+	if nextOffset == v.extent.End.Offset {
+		return v.recordsHash, nil
+	}
+	positions, err := v.store.ListOffsetPositions(ctx, class, nextOffset, v.extent.End)
+	switch {
+	case err != nil:
+		return 0, err
+	case len(positions) == 0:
+		return 0, fmt.Errorf("%w: nextOffset=%d", ErrNotApplied, nextOffset)
+	case positions[0].Byte > 0 && positions[0].Byte <= v.store.Extent().Start.Byte && v.isUpgraded:
+		// The trimmed segment may end with a seal.
+		return 0, fmt.Errorf("%w: the records end at nextOffset=%d in a removed segment", store.ErrTrimmed, nextOffset)
+	}
+	return positions[0].Hash, nil
 }

@@ -35,8 +35,10 @@ func newTrimmedHistory(t *testing.T, seed uint64) *history {
 	return h
 }
 
+// Only segments of frame version 1 differ between replicas.
 func TestScrubRemovesDamagedExpiredRecordsThatNoSourceHas(t *testing.T) {
-	h := newTrimmedHistory(t, 1)
+	h := newHistoryInFormat(t, 1, 300, false)
+	h.addTrim(t)
 	h.addAppends(t, 20, 100)
 	source := startTrimmedSource(t, h)
 	for name, damagedBytes := range map[string]int64{"expired records": 100, "whole segment": math.MaxInt32} {

@@ -211,7 +211,7 @@ func (e *Engine) replayEntries(
 			if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
 				replayed.Result = sequenced.Sequence(entry.Index, entry.Term, entry.Data)
 			}
-			chunk.Frames = state.applyEntry(chunk.Frames, &replayed, entry.Data)
+			chunk.Frames = state.applyEntry(chunk.Frames, id, &replayed, entry.Data)
 		}
 		if destination == nil {
 			continue

@@ -59,7 +59,7 @@ func (r *singleSegmentReplica) openSegment(t *testing.T) vfs.File {
 
 // writeForeignBlock overwrites the first block of the segment with that of another log.
 func (r *singleSegmentReplica) writeForeignBlock(t *testing.T) {
-	other := startSingleSegmentReplica(t, newHistory(t, 2, 100), ids.MaxClusterVersion)
+	other := startSingleSegmentReplica(t, newHistoryInFormat(t, 2, 100, false), ids.MaxClusterVersion)
 	block := make([]byte, vfs.BlockBytes)
 	_, err := other.openSegment(t).ReadAt(block, 0)
 	require.NoError(t, err)
@@ -95,7 +95,7 @@ func (r *singleSegmentReplica) exportChunk(from store.Position) (store.Chunk, er
 
 // newHistoryWithExpiredKeys returns a history whose replica opens without a read of its frames.
 func newHistoryWithExpiredKeys(t *testing.T, appendCount int) *history {
-	h := newHistory(t, 1, appendCount)
+	h := newHistoryInFormat(t, 1, appendCount, false)
 	for h.sequencer.KeyCount() > 0 {
 		h.addEntry(t, raft.EntryControl, sequencer.EncodeTrim(0))
 	}
@@ -117,7 +117,7 @@ func TestForeignFirstBlockIsRefusedAndRepaired(t *testing.T) {
 }
 
 func TestCheckpointRestoresAForeignOnlyBlock(t *testing.T) {
-	r := startSingleSegmentReplica(t, newHistory(t, 1, 10), ids.ClusterVersion3)
+	r := startSingleSegmentReplica(t, newHistoryInFormat(t, 1, 10, false), ids.ClusterVersion3)
 	r.writeForeignBlock(t)
 	r.startEngine(t, ids.ClusterVersion3)
 	r.requireHistory(testLog, r.history)
@@ -149,7 +149,7 @@ func TestScrubRecoversTheFirstFrameHash(t *testing.T) {
 
 func TestRepairFromTheZeroPositionTakesNoOtherHistory(t *testing.T) {
 	for _, sharedCount := range []int{0, 10} {
-		other := newHistory(t, 1, sharedCount)
+		other := newHistoryInFormat(t, 1, sharedCount, false)
 		other.random = rand.New(rand.NewPCG(3, 0))
 		other.addAppends(t, 300, 100)
 		r := startUpgradedReplica(t)
@@ -251,11 +251,11 @@ func TestUnrepairableForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) 
 
 // A repair from the zero position restarts the verification, which must not repeat for several damaged ranges.
 func TestScrubWithADivergedSourceEndsWithoutAStoredHash(t *testing.T) {
-	other := newHistory(t, 1, 10)
+	other := newHistoryInFormat(t, 1, 10, false)
 	other.random = rand.New(rand.NewPCG(3, 0))
 	other.addAppends(t, 3000, 400)
 	source := startSingleSegmentReplica(t, other, ids.MaxClusterVersion)
-	own := newHistory(t, 1, 10)
+	own := newHistoryInFormat(t, 1, 10, false)
 	own.addAppends(t, 2000, 400)
 	for own.sequencer.KeyCount() > 0 {
 		own.addEntry(t, raft.EntryControl, sequencer.EncodeTrim(0))

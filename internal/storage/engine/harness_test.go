@@ -3,10 +3,12 @@ package engine
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -29,7 +31,9 @@ const (
 	testLog       ids.LogID = 2
 	storePath               = "/store"
 	testKeyWindow           = 30 * time.Second
-	waitTimeout             = 30 * time.Second
+	// sealedRecordBytes gives the segments of both frame versions about the same number of records.
+	sealedRecordBytes = 5400
+	waitTimeout       = 30 * time.Second
 )
 
 var (
@@ -45,13 +49,36 @@ type history struct {
 	records   []record.Stored
 	// liveKeyCounts[i] is the number of live idempotency keys after entry i+1.
 	liveKeyCounts []int
+	// needsUpgrade makes the next entry of addAppends the upgrade entry.
+	needsUpgrade bool
+	// sealedBytes is the size of the records before the last seal.
+	sealedBytes uint64
 }
 
-func newHistory(t testing.TB, seed uint64, appendCount int) *history {
+// isLegacyRun means that newHistory returns logs of cluster version 3.
+var isLegacyRun bool
+
+// TestMain runs all tests with the frames of version 2, and again with those of version 1.
+func TestMain(m *testing.M) {
+	exitCode := m.Run()
+	if exitCode == 0 && flag.Lookup("test.bench").Value.String() == "" {
+		fmt.Println("running with frames of version 1")
+		isLegacyRun = true
+		exitCode = m.Run()
+	}
+	os.Exit(exitCode)
+}
+
+// newHistory returns a history of entryCount entries, nearly all of them appends.
+func newHistory(t testing.TB, seed uint64, entryCount int) *history {
+	return newHistoryInFormat(t, seed, entryCount, !isLegacyRun)
+}
+
+func newHistoryInFormat(t testing.TB, seed uint64, entryCount int, isUpgraded bool) *history {
 	state, err := sequencer.RestoreState(nil, nil)
 	require.NoError(t, err)
-	h := &history{sequencer: state, random: rand.New(rand.NewPCG(seed, 0))}
-	h.addAppends(t, appendCount, 100)
+	h := &history{sequencer: state, random: rand.New(rand.NewPCG(seed, 0)), needsUpgrade: isUpgraded}
+	h.addAppends(t, entryCount, 100)
 	return h
 }
 
@@ -67,9 +94,27 @@ func (h *history) addEntry(t testing.TB, kind raft.EntryKind, data []byte) seque
 	return result
 }
 
-// addAppends adds appends of which half have an idempotency key, and some of those a conflicting one.
+func (h *history) addUpgrade(t testing.TB) {
+	h.addEntry(t, raft.EntryControl, sequencer.EncodeBeginHistory(h.random.Uint64(), 0, sequencer.Settings{KeyWindow: testKeyWindow}))
+	h.needsUpgrade, h.sealedBytes = false, h.sequencer.TotalBytes()
+}
+
+func (h *history) addSeal(t testing.TB) {
+	h.addEntry(t, raft.EntryControl, sequencer.EncodeSeal())
+	h.sealedBytes = h.sequencer.TotalBytes()
+}
+
+// addAppends adds appends of which half have an idempotency key, and some of those a conflicting one. The upgrade entry and
+// the seals take the place of appends.
 func (h *history) addAppends(t testing.TB, count, valueBytes int) {
 	for range count {
+		if h.needsUpgrade {
+			h.addUpgrade(t)
+			continue
+		} else if h.sequencer.IsSegmentOpen() && h.sequencer.TotalBytes()-h.sealedBytes >= sealedRecordBytes {
+			h.addSeal(t)
+			continue
+		}
 		r := record.Record{
 			Key:   fmt.Appendf(nil, "key-%d", h.random.IntN(5)),
 			Value: fmt.Appendf(nil, "%0*d", valueBytes, h.random.Uint64()),

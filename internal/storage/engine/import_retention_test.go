@@ -162,7 +162,7 @@ func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
 		receiver.applyUpTo(testLog, h, 580)
 		receiver.waitForTrim()
 		failStoreWrites(fs)
-		receiver.submitRange(testLog, h, 580, 600)
+		receiver.Submit(testLog, h.getTask(580, 600))
 		receiver.waitForIndex(receiver.applied, testLog, 600)
 		receiver.RequestCheckpoint(testLog)
 		time.Sleep(5 * time.Second)

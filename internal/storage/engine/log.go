@@ -22,7 +22,10 @@ type view struct {
 	index, term uint64
 	firstOffset uint64
 	extent      store.Extent
+	recordsHash uint64
 	samples     stateSamples
+	// isUpgraded means that the log has applied its upgrade entry.
+	isUpgraded bool
 }
 
 // appliedLog is one replica's state in the engine. The lock order is importMutex, stateMutex, logTable.mutex.
@@ -94,7 +97,7 @@ type appliedLog struct {
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
 	l.view.Store(&view{
 		store: source, index: state.index, term: state.term, firstOffset: state.getFirstStoredOffset(),
-		extent: state.extent, samples: state.samples,
+		extent: state.extent, recordsHash: state.recordsHash, samples: state.samples, isUpgraded: state.sequencer.IsUpgraded(),
 	})
 }
 

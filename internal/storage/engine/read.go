@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -96,6 +98,17 @@ func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64,
 		return err
 	})
 	return offset, found && err == nil, err
+}
+
+// FindBoundary is store.Store.FindBoundary for the applied frames, in the maintenance class.
+func (e *Engine) FindBoundary(
+	ctx context.Context, id ids.LogID, isPast func(store.Boundary) bool,
+) (last, next store.Boundary, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		last, next, err = v.store.FindBoundary(ctx, iosched.Maintenance, v.extent.End, isPast)
+		return err
+	})
+	return last, next, err
 }
 
 // LookupKey returns the retained, applied records that have key and an offset below limit, newest first: at

@@ -11,15 +11,14 @@ import (
 )
 
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
-// checkpoints are lost or end earlier. It has the replica's cursors and no configuration.
-// See sequencer.NewSalvagedState for index and keyWindow.
-func (e *Engine) CreateSalvageCheckpoint(
-	id ids.LogID, index uint64, keyWindow time.Duration, version ids.ClusterVersion,
-) (checkpoint checkpoint.Checkpoint, err error) {
+// checkpoints are lost or end earlier. It has no configuration. Its cursors are those of the replica or, if that is newer,
+// of the last seal. See sequencer.NewSalvagedState for index and keyWindow.
+func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow time.Duration) (checkpoint.Checkpoint, error) {
 	replayed, err := e.replayOpenLog(id)
 	if err != nil {
-		return checkpoint, err
+		return checkpoint.Checkpoint{}, err
 	}
+	var salvaged checkpoint.Checkpoint
 	err = e.receive(id, func(log *appliedLog) error {
 		source := log.getImportStore()
 		// A replica without entries has inherited its store, and nothing would supply the frames after a gap again.
@@ -28,33 +27,59 @@ func (e *Engine) CreateSalvageCheckpoint(
 				return err
 			}
 		}
-		extent := source.Extent()
-		records := sequencer.StoredRecords{
-			FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
-			FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
-			Earlier:                replayed.sequencer,
-			MayHaveRecordProducers: version >= ids.ClusterVersion2,
-			MayHaveKeyExtension:    version >= ids.ClusterVersion3,
+		state, err := e.salvageState(source, &replayed, index, keyWindow)
+		if err == nil {
+			salvaged = state.createCheckpoint()
 		}
-		err := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
-			records.LastKey, _ = sequencer.DecodeKey(annotation)
-			return false
-		})
-		state := appliedState{
-			index: index, term: 1, sequencer: sequencer.NewSalvagedState(records, index, keyWindow),
-			storeState: storeState{extent: extent, firstKeyOffset: extent.Start.Offset, lastKey: records.LastKey},
-		}
-		if errors.Is(err, store.ErrCorrupt) {
-			state.firstKeyOffset, err = extent.End.Offset, nil
-		} else if err == nil {
-			_, err = state.dropUnreadableKeys(source)
-		}
-		if state.firstKeyOffset != extent.Start.Offset {
-			e.logDroppedKeys(id, &state)
-			state.separateLaterKeys(source)
-		}
-		checkpoint = state.createCheckpoint()
 		return err
 	})
-	return checkpoint, err
+	return salvaged, err
+}
+
+// salvageState returns the state at index that continues after the frames of source.
+func (e *Engine) salvageState(source *store.Store, replayed *appliedState, index uint64, keyWindow time.Duration) (*appliedState, error) {
+	extent := source.Extent()
+	end, err := source.DescribeEnd()
+	if err != nil {
+		return nil, err
+	}
+	records := sequencer.StoredRecords{
+		FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
+		FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
+		MayHaveRecordProducers: true, MayHaveKeyExtension: true, Earlier: replayed.sequencer,
+	}
+	if end.HasProgress {
+		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
+		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
+		records.FirstBytes = end.FirstTotalBytes
+	}
+	if seal := end.LastSeal; seal != nil && seal.Index > replayed.index {
+		if records.Earlier, err = sequencer.DecodeAppliedState(seal.SequencerState); err != nil {
+			return nil, err
+		}
+	}
+	scanErr := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
+		key, err := sequencer.DecodeKey(annotation)
+		return err == nil && records.AddKey(key, keyWindow)
+	})
+	if scanErr != nil && !errors.Is(scanErr, store.ErrCorrupt) {
+		return nil, scanErr
+	}
+	state := &appliedState{
+		index: index, term: 1, sequencer: sequencer.NewSalvagedState(records, index, keyWindow),
+		storeState: storeState{
+			extent: extent, firstKeyOffset: extent.Start.Offset, lastKey: records.LastKey,
+			segment: end.Segment, recordsHash: end.RecordsHash,
+		},
+	}
+	if scanErr != nil && records.LastKey == (sequencer.Key{}) {
+		state.firstKeyOffset = extent.End.Offset
+	} else if _, err := state.dropUnreadableKeys(source); err != nil {
+		return nil, err
+	}
+	if state.firstKeyOffset != extent.Start.Offset {
+		e.logDroppedKeys(source.Name().Log, state)
+		state.separateLaterKeys(source)
+	}
+	return state, nil
 }

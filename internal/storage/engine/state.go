@@ -13,11 +13,15 @@ import (
 )
 
 const (
-	// Version 2 is version 1 followed by lastBlock, and version 3 has firstFrameHash between them. A snapshot has
-	// neither, so peers only ever get version 1.
-	storeStateVersion = 3
+	// Version 2 is version 1 followed by lastBlock, and version 3 has firstFrameHash between them. Version 4 adds segment and
+	// recordsHash after that hash, and is written once the log has a frame of version 2. A snapshot has neither lastBlock nor
+	// firstFrameHash, so peers get version 1, or version 4 with a hash of 0.
+	storeStateVersion = 4
 	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
 )
+
+// extensionSizes has the number of bytes between those of version 1 and lastBlock, by version.
+var extensionSizes = [storeStateVersion + 1]int{3: 8, 4: 8 + 8 + 8 + store.PositionSize + 8}
 
 // storeState is the content of checkpoint.Checkpoint.Store. The zero value describes an empty log.
 type storeState struct {
@@ -28,21 +32,34 @@ type storeState struct {
 	// they bound the index that Open reads, whatever the length of the log.
 	firstKeyOffset uint64
 	lastKey        sequencer.Key
+	// segment is the last one of frame version 2, or zero.
+	segment store.SegmentID
+	// recordsHash is the running hash after the last frame with records. Unlike extent.End.Hash, a seal does not change it.
+	recordsHash uint64
 	// lastBlock and firstFrameHash are for store.Directory.OpenCheckpoint. Only decoding sets them; see attachLocalState.
 	lastBlock      []byte
 	firstFrameHash uint64
 }
 
 func (s *storeState) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, storeStateSize), 1), s.generation)
+	data := append(make([]byte, 0, storeStateSize+extensionSizes[storeStateVersion]), 1)
+	data = binary.LittleEndian.AppendUint64(data, s.generation)
 	data = store.AppendPosition(store.AppendPosition(data, s.extent.Start), s.extent.End)
-	return sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.firstKeyOffset), &s.lastKey)
+	data = sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.firstKeyOffset), &s.lastKey)
+	if s.segment == (store.SegmentID{}) {
+		return data
+	}
+	data[0] = storeStateVersion
+	data = binary.LittleEndian.AppendUint64(data, 0)
+	data = binary.LittleEndian.AppendUint64(data, uint64(s.segment.Log))
+	data = binary.LittleEndian.AppendUint64(data, s.segment.Nonce)
+	data = store.AppendPosition(data, s.segment.Start)
+	return binary.LittleEndian.AppendUint64(data, s.recordsHash)
 }
 
 // attachLocalState completes a checkpoint of extent of source for the local WAL.
 func (t *logTable) attachLocalState(checkpoint *checkpoint.Checkpoint, source *store.Store, extent store.Extent) error {
 	var firstFrameHash uint64
-	// Below that cluster version, the node may return to a program that cannot decode the hash.
 	if extent.Contains(store.Position{}) && t.options.GetClusterVersion() >= ids.ClusterVersion3 {
 		firstFrameHash = source.FirstFrameHash()
 	}
@@ -53,33 +70,33 @@ func (t *logTable) attachLocalState(checkpoint *checkpoint.Checkpoint, source *s
 
 // appendLocalState extends a result of storeState.encode, and sets the lowest version that holds the arguments.
 func appendLocalState(data []byte, firstFrameHash uint64, lastBlock []byte) []byte {
-	data[0] = 2
-	if firstFrameHash != 0 {
+	switch {
+	case data[0] == storeStateVersion:
+		binary.LittleEndian.PutUint64(data[storeStateSize:], firstFrameHash)
+	case firstFrameHash != 0:
 		data[0] = 3
 		data = binary.LittleEndian.AppendUint64(data, firstFrameHash)
+	default:
+		data[0] = 2
 	}
 	return append(data, lastBlock...)
 }
 
 func decodeStoreState(data []byte) (state storeState, err error) {
-	switch {
-	case len(data) == 0:
+	if len(data) == 0 {
 		return state, nil
-	case data[0] < 1 || data[0] > storeStateVersion:
-		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d",
-			store.ErrVersion, data[0], storeStateVersion)
-	case len(data) < storeStateSize || (data[0] == 1 && len(data) > storeStateSize):
-		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d",
-			store.ErrCorrupt, len(data), storeStateSize)
-	case data[0] == 3 && len(data) < storeStateSize+8:
-		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected at least %d",
-			store.ErrCorrupt, len(data), storeStateSize+8)
 	}
-	state.lastBlock = data[storeStateSize:]
-	if data[0] == 3 {
-		state.firstFrameHash = binary.LittleEndian.Uint64(state.lastBlock)
-		state.lastBlock = state.lastBlock[8:]
+	version := data[0]
+	if version < 1 || version > storeStateVersion {
+		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d", store.ErrVersion, version, storeStateVersion)
 	}
+	fixedSize := storeStateSize + extensionSizes[version]
+	if len(data) < fixedSize || (version == 1 && len(data) > fixedSize) {
+		return state, fmt.Errorf("%w: checkpoint of version %d has %d bytes, expected %d",
+			store.ErrCorrupt, version, len(data), fixedSize)
+	}
+	state.lastBlock = data[fixedSize:]
+	extension := data[storeStateSize:fixedSize]
 	// The length check above makes the decoders infallible.
 	state.generation = binary.LittleEndian.Uint64(data[1:])
 	data = data[9:]
@@ -88,6 +105,17 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 	data = data[2*store.PositionSize:]
 	state.firstKeyOffset = binary.LittleEndian.Uint64(data)
 	state.lastKey, _ = sequencer.DecodeKey(data[8:])
+	state.recordsHash = state.extent.End.Hash
+	if version >= 3 {
+		state.firstFrameHash = binary.LittleEndian.Uint64(extension)
+		extension = extension[8:]
+	}
+	if version == 4 {
+		state.segment.Log = ids.LogID(binary.LittleEndian.Uint64(extension))
+		state.segment.Nonce = binary.LittleEndian.Uint64(extension[8:])
+		state.segment.Start, _ = store.DecodePosition(extension[16:])
+		state.recordsHash = binary.LittleEndian.Uint64(extension[16+store.PositionSize:])
+	}
 	if state.extent.Start.Byte > state.extent.End.Byte {
 		return storeState{}, fmt.Errorf("%w: checkpoint has the inverted extent %+v", store.ErrCorrupt, state.extent)
 	}
@@ -147,8 +175,8 @@ func (s *appliedState) getFirstStoredOffset() uint64 {
 	return max(s.sequencer.FirstOffset(), s.extent.Start.Offset)
 }
 
-// applyEntry advances s over entry, whose payload is data, and appends its frame, if any, to frames.
-func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntry, data []byte) []byte {
+// applyEntry advances s, the state of log, over entry, whose payload is data, and appends its frames, if any, to frames.
+func (s *appliedState) applyEntry(frames []byte, log ids.LogID, entry *checkpoint.CommittedEntry, data []byte) []byte {
 	if entry.Index != s.index+1 {
 		panic(fmt.Sprintf("apply out of order: entry.Index=%d appliedIndex=%d", entry.Index, s.index))
 	}
@@ -162,22 +190,7 @@ func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntr
 	if s.sequencer.LogTime()/stateSampleInterval != previousTime/stateSampleInterval {
 		s.samples.addSample(StateSample{Index: s.index, Hash: s.computeHash()})
 	}
-	if entry.Result.Outcome != sequencer.OutcomeStored {
-		return frames
-	}
-	batch := store.Batch{
-		Timestamp: entry.Result.Timestamp, RecordCount: entry.Result.RecordCount, Records: effect.Records,
-	}
-	var annotation [sequencer.EncodedKeyBytes]byte
-	if effect.HasKey {
-		if !s.sequencer.IsKeyLive(&s.lastKey) {
-			s.firstKeyOffset = effect.Key.Offset
-		}
-		s.lastKey = effect.Key
-		batch.Annotation = sequencer.AppendKey(annotation[:0], &effect.Key)
-	}
-	frames, s.extent.End = store.AppendFrame(frames, s.extent.End, batch)
-	return frames
+	return s.appendFrames(frames, log, &entry.Result, &effect)
 }
 
 // loadKeys returns the live idempotency keys, oldest first.

@@ -81,6 +81,12 @@ func (t *logTable) getLog(id ids.LogID) (*appliedLog, error) {
 	return log, t.waitUntil(context.Background(), log, func() bool { return log.isOpen })
 }
 
+// findView returns nil unless the log is open. It does not block.
+func (t *logTable) findView(id ids.LogID) (v *view) {
+	t.updateLog(id, func(log *appliedLog) { v = log.view.Load() })
+	return v
+}
+
 // updateLog calls update under t.mutex, unless the log is unknown or closed.
 func (t *logTable) updateLog(id ids.LogID, update func(*appliedLog)) {
 	t.mutex.Lock()

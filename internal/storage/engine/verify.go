@@ -61,14 +61,14 @@ func (e *Engine) verifyFrames(ctx context.Context, class iosched.Class, v *view,
 // has trimmed.
 func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint64) (hash uint64, err error) {
 	err = e.readView(id, func(v *view) error {
+		hash, err = v.findRecordsHash(ctx, iosched.ClientRead, nextOffset)
+		if err != nil {
+			return err
+		}
 		limit, err := v.store.SeekOffset(nextOffset, v.extent.End)
 		if err != nil {
 			return err
 		}
-		if limit.Offset != nextOffset {
-			return fmt.Errorf("%w: nextOffset=%d previousBoundary=%d", ErrNotApplied, nextOffset, limit.Offset)
-		}
-		hash = limit.Hash
 		return e.verifyFrames(ctx, iosched.ClientRead, v, limit,
 			func(start store.Position, err error) (store.Position, error) { return start, err })
 	})
@@ -126,8 +126,7 @@ func (e *Engine) ScrubStores(
 // ListDamage returns the damage that scrubs since Open have left in the retained, applied records of log id.
 // It does not block.
 func (e *Engine) ListDamage(id ids.LogID) []store.Extent {
-	var v *view
-	e.updateLog(id, func(log *appliedLog) { v = log.view.Load() })
+	v := e.findView(id)
 	if v == nil {
 		return nil
 	}

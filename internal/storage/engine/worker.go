@@ -91,7 +91,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 			}
 			data = stored.Data
 		}
-		frames = state.applyEntry(frames, entry, data)
+		frames = state.applyEntry(frames, log.id, entry, data)
 	}
 	*buffer, state.configuration = frames, next.Configuration
 	if len(frames) > 0 {

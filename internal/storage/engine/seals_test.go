@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// A replica that installs a snapshot inside a segment must write the same seal as one that wrote its header.
+func TestSegmentFilesAreEqualAfterASnapshotAtAnyEntry(t *testing.T) {
+	h := newHistoryInFormat(t, 1, 120, true)
+	h.addSeal(t)
+	readSegments := func(n *testNode, fs vfs.FS) (contents [][]byte) {
+		n.applyUpTo(testLog, h, h.getLastIndex())
+		n.waitForTrim()
+		for _, path := range listSegments(t, fs) {
+			content, err := vfs.ReadFile(fs, path)
+			require.NoError(t, err)
+			contents = append(contents, []byte(path), content)
+		}
+		return contents
+	}
+	sourceFS := vfs.NewMemFS()
+	expected := readSegments(startReplica(t, sourceFS, h, 0), sourceFS)
+	require.Greater(t, len(expected), 4)
+	source := startReplica(t, vfs.NewMemFS(), h, 0)
+	for index := uint64(1); index < h.getLastIndex(); index++ {
+		source.applyUpTo(testLog, h, index)
+		fs := vfs.NewMemFS()
+		n := startReplica(t, fs, h, 0)
+		n.pull(source, math.MaxInt)
+		require.NoError(t, n.install(source))
+		require.Equal(t, expected, readSegments(n, fs), "index=%d", index)
+		n.close()
+	}
+}
+
+func TestHashAndDigestDoNotDependOnALaterSeal(t *testing.T) {
+	h := newHistoryInFormat(t, 1, 20, true)
+	behind := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
+	nextOffset := h.sequencer.NextOffset()
+	expectedHash := behind.requireHistory(testLog, h)
+	digest, err := behind.GetDigest(testLog)
+	require.NoError(t, err)
+	ahead := startReplica(t, vfs.NewMemFS(), h, 0)
+	for _, addEntries := range []func(){func() { h.addSeal(t) }, func() { h.addAppends(t, 5, 100) }} {
+		addEntries()
+		ahead.applyUpTo(testLog, h, h.getLastIndex())
+		hash, err := ahead.ComputeHash(t.Context(), testLog, nextOffset)
+		require.NoError(t, err)
+		require.Equal(t, expectedHash, hash)
+		require.NoError(t, ahead.CheckDigest(t.Context(), testLog, digest))
+	}
+}
+
+func TestSalvageWithoutAWALContinuesFromTheLastSealAndFrame(t *testing.T) {
+	for name, laterCount := range map[string]int{"sealed": 0, "open": 10} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistoryInFormat(t, 1, 100, true)
+			h.addEntry(t, raft.EntryClient, sequencer.EncodeSetCursor("reader", 7))
+			h.addAppends(t, 1, 100)
+			h.addSeal(t)
+			h.addAppends(t, laterCount, 100)
+			fs := vfs.NewMemFS()
+			n := startReplica(t, fs, h, h.getLastIndex())
+			n.waitForTrim()
+			original, _, err := n.Snapshot(testLog)
+			require.NoError(t, err)
+			n.close()
+			require.NoError(t, fs.RemoveAll("/wal"))
+
+			n = startReplica(t, fs, h, 0)
+			salvaged, err := n.CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
+			require.NoError(t, err)
+			require.NoError(t, n.InstallSalvage(t.Context(), testLog, salvaged))
+			n.requireHistory(testLog, h)
+			require.Len(t, n.installedKeys.Keys, h.sequencer.KeyCount())
+			expected, err := decodeAppliedState(original)
+			require.NoError(t, err)
+			actual, err := decodeAppliedState(salvaged)
+			require.NoError(t, err)
+			require.Equal(t, map[string]uint64{"reader": 7}, actual.sequencer.Cursors())
+			require.Equal(t, expected.sequencer.LogTime(), actual.sequencer.LogTime())
+			require.Equal(t, expected.sequencer.TotalBytes(), actual.sequencer.TotalBytes())
+			require.Equal(t, laterCount > 0, actual.sequencer.IsSegmentOpen())
+			require.Equal(t, expected.segment, actual.segment)
+			require.Equal(t, expected.recordsHash, actual.recordsHash)
+		})
+	}
+}
