@@ -25,6 +25,7 @@ type Replicas interface {
 type Store interface {
 	Read(log ids.LogID, from, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
 	FindOffsetByTime(log ids.LogID, timestamp int64) (offset uint64, found bool, err error)
+	FindEventTime(log ids.LogID, eventTime int64, from uint64) (*record.Stored, error)
 	LookupKey(log ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
 }
 

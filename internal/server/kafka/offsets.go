@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"math"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/server/kafka/batch"
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
@@ -83,12 +81,10 @@ func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timest
 	target *kmsg.ListOffsetsResponseTopicPartition,
 ) error {
 	if timestamp >= 0 {
-		unixNanos := min(timestamp, math.MaxInt64/int64(time.Millisecond)) * int64(time.Millisecond)
-		request := node.ReadRequest{Log: log, FromTime: &unixNanos, Limit: 1, MaxBytes: 1, Linearizable: true}
-		result, err := localNode.Read(ctx, request)
-		if err == nil && len(result.Records) > 0 {
-			target.Offset = int64(result.Records[0].Offset)
-			target.Timestamp = batch.ConvertTimestamp(result.Records[0].Timestamp)
+		match, err := localNode.FindEventTime(ctx, log, timestamp)
+		if match != nil {
+			target.Offset = int64(match.Offset)
+			target.Timestamp = match.EventTime()
 		}
 		return err
 	}

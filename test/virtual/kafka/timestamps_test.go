@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -88,5 +91,34 @@ func TestTimestampTypeAppliesToLaterRecords(t *testing.T) {
 
 		requireCode(t, nil, b.createTopic("audit", 1, 3, "message.timestamp.type", "LogAppendTime"))
 		require.Equal(t, "LogAppendTime", b.describeTimestampType("audit"))
+	})
+}
+
+// The first batches are in the store. The later ones wait for a slow apply, and take several pages.
+func TestSearchByTimeFindsTheFirstRecordWithALaterProducerTimestamp(t *testing.T) {
+	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
+	runWithTopic(t, options, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := connectBroker(t, c, leader)
+		produceAtTimes(t, c, 2000, 1000, 4000, 3000)
+		time.Sleep(time.Second)
+		for _, node := range c.Nodes {
+			_, err := c.Admin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{
+				Node: node.Name, Faults: &weirv1.Faults{ApplyBytesPerSecond: new(uint64(1000))},
+			})
+			require.NoError(t, err)
+		}
+		for range 4 {
+			requireCode(t, nil, b.produceBatch(newBatch(strings.Repeat("a", 900<<10))).ErrorCode)
+		}
+		produceAtTimes(t, c, 3500, 6000, 5000, 7000)
+		for searched, expected := range map[int64][2]int64{
+			0: {0, 2000}, 1500: {0, 2000}, 2001: {2, 4000}, 4000: {2, 4000}, 4500: {9, 6000}, 7000: {11, 7000}, 7001: {-1, -1},
+		} {
+			result := b.listOffset(topicName, searched)
+			requireCode(t, nil, result.ErrorCode)
+			require.Equal(t, expected, [2]int64{result.Offset, result.Timestamp}, "timestamp=%d", searched)
+		}
+		appendValues(c, leader, "native")
+		require.EqualValues(t, 12, b.listOffset(topicName, 7001).Offset)
 	})
 }
