@@ -38,6 +38,8 @@ type State struct {
 	Tombstones     []*Tombstone           `protobuf:"bytes,9,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The hashes of the tokens that were deleted at cluster version 2 or later.
 	RevokedTokens []string `protobuf:"bytes,10,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	// Set from cluster version 4 on.
+	UsedOffsets   *UsedOffsets `protobuf:"bytes,20,opt,name=used_offsets,json=usedOffsets,proto3" json:"used_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *State) GetRevokedTokens() []string {
 	return nil
 }
 
+func (x *State) GetUsedOffsets() *UsedOffsets {
+	if x != nil {
+		return x.UsedOffsets
+	}
+	return nil
+}
+
 type Delta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Nonce           string                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -154,8 +163,10 @@ type Delta struct {
 	DeleteTokens    []string               `protobuf:"bytes,8,rep,name=delete_tokens,json=deleteTokens,proto3" json:"delete_tokens,omitempty"`
 	PutTombstones   []*Tombstone           `protobuf:"bytes,9,rep,name=put_tombstones,json=putTombstones,proto3" json:"put_tombstones,omitempty"`
 	CatalogRecovery *Recovery              `protobuf:"bytes,10,opt,name=catalog_recovery,json=catalogRecovery,proto3" json:"catalog_recovery,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set from cluster version 4 on.
+	EndOffsets    map[uint64]uint64 `protobuf:"bytes,20,rep,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -254,6 +265,13 @@ func (x *Delta) GetPutTombstones() []*Tombstone {
 func (x *Delta) GetCatalogRecovery() *Recovery {
 	if x != nil {
 		return x.CatalogRecovery
+	}
+	return nil
+}
+
+func (x *Delta) GetEndOffsets() map[uint64]uint64 {
+	if x != nil {
+		return x.EndOffsets
 	}
 	return nil
 }
@@ -474,8 +492,10 @@ type Log struct {
 	ShrinkTerm uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
 	// Set from cluster version 4 on.
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set from cluster version 4 on.
+	FirstOffset   uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Log) Reset() {
@@ -627,6 +647,13 @@ func (x *Log) GetUsesLogAppendTime() bool {
 	return false
 }
 
+func (x *Log) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
 type Recovery struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Offset                uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -638,8 +665,10 @@ type Recovery struct {
 	Nonce uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Set with nonce, for a recovery of the catalog.
 	SettingsChecksum uint32 `protobuf:"varint,7,opt,name=settings_checksum,json=settingsChecksum,proto3" json:"settings_checksum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set from cluster version 4 on, for a recovery of a user log.
+	ResumeOffset  uint64 `protobuf:"varint,8,opt,name=resume_offset,json=resumeOffset,proto3" json:"resume_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -721,6 +750,13 @@ func (x *Recovery) GetSettingsChecksum() uint32 {
 	return 0
 }
 
+func (x *Recovery) GetResumeOffset() uint64 {
+	if x != nil {
+		return x.ResumeOffset
+	}
+	return 0
+}
+
 type Tombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -773,6 +809,127 @@ func (x *Tombstone) GetName() string {
 	return ""
 }
 
+type UsedOffsets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecentNames   []*DeletedName         `protobuf:"bytes,1,rep,name=recent_names,json=recentNames,proto3" json:"recent_names,omitempty"`
+	Filter        []byte                 `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
+	FilterOffset  uint64                 `protobuf:"varint,3,opt,name=filter_offset,json=filterOffset,proto3" json:"filter_offset,omitempty"`
+	CommonOffset  uint64                 `protobuf:"varint,4,opt,name=common_offset,json=commonOffset,proto3" json:"common_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedOffsets) Reset() {
+	*x = UsedOffsets{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedOffsets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedOffsets) ProtoMessage() {}
+
+func (x *UsedOffsets) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedOffsets.ProtoReflect.Descriptor instead.
+func (*UsedOffsets) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UsedOffsets) GetRecentNames() []*DeletedName {
+	if x != nil {
+		return x.RecentNames
+	}
+	return nil
+}
+
+func (x *UsedOffsets) GetFilter() []byte {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *UsedOffsets) GetFilterOffset() uint64 {
+	if x != nil {
+		return x.FilterOffset
+	}
+	return 0
+}
+
+func (x *UsedOffsets) GetCommonOffset() uint64 {
+	if x != nil {
+		return x.CommonOffset
+	}
+	return 0
+}
+
+type DeletedName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// XXH3-64 of the name.
+	Hash          uint64 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	FirstOffset   uint64 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedName) Reset() {
+	*x = DeletedName{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedName) ProtoMessage() {}
+
+func (x *DeletedName) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
+func (*DeletedName) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeletedName) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *DeletedName) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -784,7 +941,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +953,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +966,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Token) GetName() string {
@@ -843,7 +1000,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1012,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1025,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetRight() string {
@@ -889,7 +1046,7 @@ var File_weir_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\x95\x03\n" +
+	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xd6\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -905,7 +1062,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\n" +
 	"tombstones\x12%\n" +
 	"\x0erevoked_tokens\x18\n" +
-	" \x03(\tR\rrevokedTokens\"\xd4\x03\n" +
+	" \x03(\tR\rrevokedTokens\x12?\n" +
+	"\fused_offsets\x18\x14 \x01(\v2\x1c.weir.catalog.v1.UsedOffsetsR\vusedOffsets\"\xdc\x04\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x122\n" +
@@ -919,7 +1077,12 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rdelete_tokens\x18\b \x03(\tR\fdeleteTokens\x12A\n" +
 	"\x0eput_tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\rputTombstones\x12D\n" +
 	"\x10catalog_recovery\x18\n" +
-	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xb4\x01\n" +
+	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\x12G\n" +
+	"\vend_offsets\x18\x14 \x03(\v2&.weir.catalog.v1.Delta.EndOffsetsEntryR\n" +
+	"endOffsets\x1a=\n" +
+	"\x0fEndOffsetsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x01\n" +
 	"\aChanges\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
@@ -938,7 +1101,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xfa\x04\n" +
+	" \x01(\tR\fkafkaAddress\"\x9d\x05\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -960,7 +1123,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vshrink_term\x18\x10 \x01(\x04R\n" +
 	"shrinkTerm\x12/\n" +
-	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\"\xe7\x01\n" +
+	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
+	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\x8c\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -968,10 +1132,19 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x126\n" +
 	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12+\n" +
-	"\x11settings_checksum\x18\a \x01(\rR\x10settingsChecksum\"/\n" +
+	"\x11settings_checksum\x18\a \x01(\rR\x10settingsChecksum\x12#\n" +
+	"\rresume_offset\x18\b \x01(\x04R\fresumeOffset\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"_\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb0\x01\n" +
+	"\vUsedOffsets\x12?\n" +
+	"\frecent_names\x18\x01 \x03(\v2\x1c.weir.catalog.v1.DeletedNameR\vrecentNames\x12\x16\n" +
+	"\x06filter\x18\x02 \x01(\fR\x06filter\x12#\n" +
+	"\rfilter_offset\x18\x03 \x01(\x04R\ffilterOffset\x12#\n" +
+	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"D\n" +
+	"\vDeletedName\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
+	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"_\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12.\n" +
@@ -992,35 +1165,41 @@ func file_weir_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_weir_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_weir_catalog_v1_catalog_proto_goTypes = []any{
-	(*State)(nil),     // 0: weir.catalog.v1.State
-	(*Delta)(nil),     // 1: weir.catalog.v1.Delta
-	(*Changes)(nil),   // 2: weir.catalog.v1.Changes
-	(*Node)(nil),      // 3: weir.catalog.v1.Node
-	(*Log)(nil),       // 4: weir.catalog.v1.Log
-	(*Recovery)(nil),  // 5: weir.catalog.v1.Recovery
-	(*Tombstone)(nil), // 6: weir.catalog.v1.Tombstone
-	(*Token)(nil),     // 7: weir.catalog.v1.Token
-	(*Grant)(nil),     // 8: weir.catalog.v1.Grant
+	(*State)(nil),       // 0: weir.catalog.v1.State
+	(*Delta)(nil),       // 1: weir.catalog.v1.Delta
+	(*Changes)(nil),     // 2: weir.catalog.v1.Changes
+	(*Node)(nil),        // 3: weir.catalog.v1.Node
+	(*Log)(nil),         // 4: weir.catalog.v1.Log
+	(*Recovery)(nil),    // 5: weir.catalog.v1.Recovery
+	(*Tombstone)(nil),   // 6: weir.catalog.v1.Tombstone
+	(*UsedOffsets)(nil), // 7: weir.catalog.v1.UsedOffsets
+	(*DeletedName)(nil), // 8: weir.catalog.v1.DeletedName
+	(*Token)(nil),       // 9: weir.catalog.v1.Token
+	(*Grant)(nil),       // 10: weir.catalog.v1.Grant
+	nil,                 // 11: weir.catalog.v1.Delta.EndOffsetsEntry
 }
 var file_weir_catalog_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
 	4,  // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
-	7,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
+	9,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
 	6,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
-	3,  // 4: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
-	4,  // 5: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
-	7,  // 6: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
-	6,  // 7: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
-	5,  // 8: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
-	5,  // 9: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
-	8,  // 10: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 4: weir.catalog.v1.State.used_offsets:type_name -> weir.catalog.v1.UsedOffsets
+	3,  // 5: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
+	4,  // 6: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
+	9,  // 7: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
+	6,  // 8: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
+	5,  // 9: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
+	11, // 10: weir.catalog.v1.Delta.end_offsets:type_name -> weir.catalog.v1.Delta.EndOffsetsEntry
+	5,  // 11: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
+	8,  // 12: weir.catalog.v1.UsedOffsets.recent_names:type_name -> weir.catalog.v1.DeletedName
+	10, // 13: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_weir_catalog_v1_catalog_proto_init() }
@@ -1034,7 +1213,7 @@ func file_weir_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_catalog_v1_catalog_proto_rawDesc), len(file_weir_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
