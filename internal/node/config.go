@@ -6,11 +6,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/credit"
-	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -54,6 +52,8 @@ type Config struct {
 	BacklogLimitEntries int
 	MemoryLimit         int64
 	MaxAppendBytes      int
+	// SegmentBytes is sequencer.Settings.SegmentBytes for the logs that the node leads.
+	SegmentBytes uint64
 	// MaxStoreFiles bounds the files that the store keeps open. The default is 8,192.
 	MaxStoreFiles int
 	// ThreadCount is the highest GOMAXPROCS that the process will have. The default is the current one.
@@ -67,8 +67,6 @@ type Config struct {
 	// GetClusterVersion returns the newest cluster version that the node knows. It is goroutine-safe and does not
 	// block. The default returns ids.MaxClusterVersion.
 	GetClusterVersion func() ids.ClusterVersion
-	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
-	AreSettingsCurrent func(log ids.LogID, configuration raft.Configuration, startTime time.Time) bool
 	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
 	EncodeNewerCatalog func(historyID, version uint64) []byte
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.

@@ -146,7 +146,7 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 		return nil
 	}
 	index := max(uint64(status.ID.Generation()), status.LastIndex>>salvageIndexShift+1) << salvageIndexShift
-	keyWindow := cmp.Or(convertSettings(settings).KeyWindow, replica.DefaultKeyWindow)
+	keyWindow := cmp.Or(settings.IdempotencyWindow, replica.DefaultKeyWindow)
 	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
 	if err != nil {
 		return err

@@ -24,20 +24,23 @@ type ReplicaSpec struct {
 	InitialVoters []ids.ReplicaID
 	// OtherReplicas are the snapshot sources of a replica without a configuration; see also raft.Raft.SetOtherReplicas.
 	OtherReplicas []ids.ReplicaID
-	Settings      catalog.Settings
+	Settings      catalog.ReplicaSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
 	// RecoveryPoints lists the forced recoveries of the log, oldest first.
 	RecoveryPoints []ids.RecoveryPoint
 }
 
-func convertSettings(settings catalog.Settings) replica.Settings {
+func (n *Node) convertSettings(settings catalog.ReplicaSettings) replica.Settings {
 	return replica.Settings{
 		Retention: sequencer.Retention{
 			MaxBytes: settings.RetentionBytes,
 			MaxAge:   settings.RetentionAge,
 		},
-		KeyWindow: settings.IdempotencyWindow,
+		KeyWindow:      settings.IdempotencyWindow,
+		Revision:       settings.Revision,
+		SegmentBytes:   n.config.SegmentBytes,
+		IsFromVersion3: settings.IsFromVersion3,
 	}
 }
 
@@ -58,7 +61,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			}
 		}
 		if hosted := n.FindReplica(spec.Log); hosted != nil {
-			hosted.Update(spec.OtherReplicas, spec.RecoveryPoints, convertSettings(spec.Settings))
+			hosted.Update(spec.OtherReplicas, spec.RecoveryPoints, n.convertSettings(spec.Settings))
 			continue
 		}
 		n.startReplica(spec, started)
@@ -122,7 +125,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 
 func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	config := replica.Config{
-		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
+		Log: spec.Log, ID: spec.Replica, Settings: n.convertSettings(spec.Settings),
 		Pool: n.pool, Seed: n.replicaSeeds.Uint64(),
 		Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}

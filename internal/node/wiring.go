@@ -21,16 +21,15 @@ type (
 
 func (n *Node) newShardSet() *shard.Set {
 	return shard.NewSet(shard.Config{
-		NodeID:             n.config.NodeID,
-		MemoryLimit:        n.config.MemoryLimit,
-		MaxAppendBytes:     n.config.MaxAppendBytes,
-		ThreadCount:        n.config.ThreadCount,
-		GetClusterVersion:  n.config.GetClusterVersion,
-		AreSettingsCurrent: n.config.AreSettingsCurrent,
-		OnLeadership:       n.config.OnLeadership,
-		OnMarkGaps:         n.queueMarkRequest,
-		EntryCacheBytes:    n.pool.Limits().EntryCacheBytes,
-		StartTime:          n.startTime,
+		NodeID:            n.config.NodeID,
+		MemoryLimit:       n.config.MemoryLimit,
+		MaxAppendBytes:    n.config.MaxAppendBytes,
+		ThreadCount:       n.config.ThreadCount,
+		GetClusterVersion: n.config.GetClusterVersion,
+		OnLeadership:      n.config.OnLeadership,
+		OnMarkGaps:        n.queueMarkRequest,
+		EntryCacheBytes:   n.pool.Limits().EntryCacheBytes,
+		StartTime:         n.startTime,
 	})
 }
 

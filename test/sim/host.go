@@ -271,8 +271,6 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 	h.store.state = state
 }
 
-func (h *host) AreSettingsCurrent(raft.Configuration) bool { return true }
-
 func (h *host) GetFirstStoredOffset() uint64 { return 0 }
 
 func (h *host) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

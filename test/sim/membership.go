@@ -26,7 +26,7 @@ type logState struct {
 }
 
 func (s *simulation) createLog(id ids.LogID) {
-	log := &logState{id: id, settings: replica.Settings{KeyWindow: choose(s, time.Second, 5*time.Second)}}
+	log := &logState{id: id, settings: replica.Settings{KeyWindow: choose(s, time.Second, 5*time.Second), SegmentAge: 10 * time.Second}}
 	if s.drawBoolean(0.2) {
 		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
 	}

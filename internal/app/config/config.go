@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 const (
@@ -29,6 +31,7 @@ const (
 	minMemoryLimit         = 128 * MiB
 	// minMemoryAppends is how many of the largest appends the memory limit must hold. Each stage has a copy of a few.
 	minMemoryAppends    = 256
+	maxSegmentBytes     = GiB
 	maxAppendBytesLimit = 4 * MiB
 )
 
@@ -60,6 +63,7 @@ type Settings struct {
 	BacklogLimitEntries int
 	MemoryLimit         ByteSize
 	MaxAppendBytes      ByteSize
+	SegmentBytes        ByteSize
 	RepairAfter         time.Duration
 	ShutdownTimeout     time.Duration
 	ThrottleWriters     bool
@@ -96,6 +100,7 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	s.BacklogLimitBytes = 64 * MiB
 	s.MemoryLimit = GiB
 	s.MaxAppendBytes = MiB
+	s.SegmentBytes = sequencer.DefaultSegmentBytes
 	flags.String(fileFlagName, "", "YAML file whose keys are the names of node settings")
 	flags.StringVar(&s.Zone, "zone", "", "failure domain of the node; a log's replicas are spread over zones")
 	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes",
@@ -105,6 +110,7 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
 	flags.Var(&s.MaxAppendBytes, "max-append-bytes",
 		"largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
+	flags.Var(&s.SegmentBytes, "segment-bytes", "size at which the logs that the node leads seal a segment (64KiB to 1GiB)")
 	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute,
 		"time after which the replicas of an unreachable node are replaced")
 	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second,
@@ -139,6 +145,10 @@ func (s *Settings) Validate() error {
 		errs = append(errs,
 			fmt.Errorf("memory-limit=%v must be at least %d times max-append-bytes=%v",
 				s.MemoryLimit, minMemoryAppends, s.MaxAppendBytes))
+	}
+	if s.SegmentBytes < sequencer.MinSegmentBytes || s.SegmentBytes > maxSegmentBytes {
+		errs = append(errs, fmt.Errorf("segment-bytes=%v must be between %v and %v",
+			s.SegmentBytes, ByteSize(sequencer.MinSegmentBytes), maxSegmentBytes))
 	}
 	if s.RepairAfter <= 0 {
 		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))

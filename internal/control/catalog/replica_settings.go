@@ -1,13 +1,41 @@
 package catalog
 
-import "github.com/saltmarsh/weir/internal/ids"
+import (
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// ReplicaSettings are what a log's leader proposes as the log's settings.
+type ReplicaSettings struct {
+	Settings
+	Revision sequencer.Revision
+	// IsFromVersion3 means that the settings are from a catalog below ids.ClusterVersion4.
+	IsFromVersion3 bool
+}
 
 // SelectSettings returns the settings for a replica of log id, which s must contain, on a node that has saved s and
-// knows newest. The retention is that of newest, because a trim may be what frees the disk space to save it.
-func (s *State) SelectSettings(id ids.LogID, newest *State) Settings {
-	settings := s.Log(id).Settings
-	if log := newest.Log(id); log != nil && newest.HistoryID() == s.HistoryID() && newest.Version > s.Version {
-		settings.RetentionBytes, settings.RetentionAge = log.Settings.RetentionBytes, log.Settings.RetentionAge
+// knows newest. They are those of newest, because a trim may be what frees the disk space to save it.
+func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
+	if newest.Log(id) != nil && newest.HistoryID() == s.HistoryID() && newest.Version > s.Version {
+		s = newest
+	}
+	log := s.Log(id)
+	settings := ReplicaSettings{
+		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
+		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4,
+	}
+	if !s.AreSettingsInherited(log) {
+		settings.Revision.Version = log.SettingsVersion
 	}
 	return settings
+}
+
+// AreSettingsInherited reports whether the catalog was recovered since the last change of the settings of log. The
+// recovery may have lost a later change that the log itself has.
+func (s *State) AreSettingsInherited(log *Log) bool {
+	catalogLog := s.Log(ids.CatalogLog)
+	if catalogLog == nil || len(catalogLog.Recoveries) == 0 {
+		return false
+	}
+	return log.SettingsVersion <= catalogLog.Recoveries[len(catalogLog.Recoveries)-1].Offset
 }

@@ -51,7 +51,6 @@ type session struct {
 	supersededStatuses atomic.Pointer[map[ids.LogID]node.ReplicaStatus]
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
-	catalogChecks catalogChecks
 	verifications verifications
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
@@ -123,7 +122,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	group, ctx := errgroup.WithContext(ctx)
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
-		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
+		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas,
 		s.watchOlderMembers, s.verifyLastReplicas, s.followPeerPorts, s.saveDryRuns, s.checkOwnPort,
 	} {
 		group.Go(func() error { return job(ctx) })
@@ -170,7 +169,6 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories()
 	config.GetClusterVersion = s.ClusterVersion
-	config.AreSettingsCurrent = s.areSettingsCurrent
 	config.EncodeNewerCatalog = s.encodeNewerCatalog
 	s.node, err = node.Open(config)
 	return err

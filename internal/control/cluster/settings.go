@@ -18,40 +18,27 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-// ConfirmSettings fails if replicas of log id that do not have its present settings could form a quorum. They would
-// keep removing records by the former retention. With isWindowRaised, it needs all replicas, because a newly elected
-// leader applies its idempotency window without asking a majority for the settings. It then also extends the live keys.
-func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID, isWindowRaised bool) error {
+// ConfirmSettings returns once log id has committed the entry with its present settings in the catalog.
+func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID) error {
 	state := c.Catalog()
 	log := state.Log(id)
 	if log == nil {
 		return fmt.Errorf("%w: log_id=%d was deleted after the change", catalog.ErrLogNotFound, id)
 	}
-	reachable := slices.Collect(maps.Keys(c.probeReplicas(ctx, log)))
-	confirmed := c.WaitForNodes(ctx, reachable, state.Position(), 0, catalogsync.CatalogTimeout)
-	unconfirmedNames := formatUnconfirmedNodes(state, log, confirmed)
-	if log.MayHaveQuorumWithout(confirmed) || (isWindowRaised && unconfirmedNames != "") {
+	if state.ClusterVersion() < ids.ClusterVersion4 && log.SettingsVersion == 0 {
+		return nil // Every node has the settings with which the log was created.
+	}
+	reachable := c.probeReplicas(ctx, log)
+	if log.MayHaveQuorumWithout(reachable) {
 		return fmt.Errorf("%w: the change is recorded, but the replicas of log %q on %s have not confirmed it, "+
-			"and may follow the former settings until they reach the other nodes",
-			catalog.ErrPrecondition, log.Name, unconfirmedNames)
+			"and the log keeps its former settings until it has a majority",
+			catalog.ErrPrecondition, log.Name, formatUnconfirmedNodes(state, log, reachable))
 	}
-	// Nodes below this cluster version do not know the call.
-	if state.ClusterVersion() < ids.ClusterVersion3 {
-		if isWindowRaised {
-			return fmt.Errorf("%w: the change is recorded, but the present idempotency keys of log %q keep their window "+
-				"at cluster version %d; repeat the change after all nodes are upgraded",
-				catalog.ErrPrecondition, log.Name, state.ClusterVersion())
-		}
-		return nil
-	}
-	return c.confirmLeaderSettings(ctx, state.Position(), log, slices.Collect(maps.Keys(confirmed)), isWindowRaised)
+	return c.confirmLeaderSettings(ctx, state.Position(), log, slices.Collect(maps.Keys(reachable)))
 }
 
-// confirmLeaderSettings waits until one of nodes leads log and has committed every trim that follows the former
-// settings. Later leaders ask a majority for the settings first; see areSettingsCurrent.
-func (c *Cluster) confirmLeaderSettings(
-	ctx context.Context, position catalog.Position, log *catalog.Log, nodes []ids.NodeID, isWindowRaised bool,
-) error {
+// confirmLeaderSettings waits until one of nodes leads log and has committed the settings of position.
+func (c *Cluster) confirmLeaderSettings(ctx context.Context, position catalog.Position, log *catalog.Log, nodes []ids.NodeID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isConfirmed atomic.Bool
@@ -59,7 +46,6 @@ func (c *Cluster) confirmLeaderSettings(
 		func(ctx context.Context, client catalogsync.NodeClient) (struct{}, error) {
 			request := &clusterv1.ConfirmSettingsRequest{
 				Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, LogId: uint64(log.ID),
-				IsWindowRaised: isWindowRaised,
 			}
 			for {
 				_, err := client.ConfirmSettings(ctx, request)
@@ -74,7 +60,7 @@ func (c *Cluster) confirmLeaderSettings(
 		})
 	if !isConfirmed.Load() {
 		return fmt.Errorf("%w: the change is recorded, but no leader of log %q has confirmed it, "+
-			"and a removal of records or idempotency keys by the former settings may still commit", catalog.ErrPrecondition, log.Name)
+			"and the log keeps its former settings until one does", catalog.ErrPrecondition, log.Name)
 	}
 	return nil
 }
@@ -90,16 +76,10 @@ func (v *service) ConfirmSettings(
 	if _, err := s.waitForPosition(ctx, position); err != nil {
 		return nil, ConvertError(err)
 	}
-	var isPending bool
-	inspect := func(r *replica.Replica) {
-		isPending = r.HasPendingMaintenance()
-		if request.IsWindowRaised && !r.ExtendKeys() {
-			isPending = true
-		}
-	}
-	err = s.node.InspectReplica(ctx, ids.LogID(request.LogId), true, inspect)
-	if err == nil && isPending {
-		err = fmt.Errorf("%w: log_id=%d has an uncommitted control entry", ErrUnavailable, request.LogId)
+	var isCommitted bool
+	err = s.node.InspectReplica(ctx, ids.LogID(request.LogId), true, func(r *replica.Replica) { isCommitted = r.HasCommittedSettings() })
+	if err == nil && !isCommitted {
+		err = fmt.Errorf("%w: log_id=%d has not committed its settings", ErrUnavailable, request.LogId)
 	}
 	return &clusterv1.ConfirmSettingsResponse{}, ConvertError(err)
 }

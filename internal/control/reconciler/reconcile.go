@@ -58,7 +58,7 @@ type reconciler struct {
 
 type startedReplica struct {
 	log      *catalog.Log
-	settings catalog.Settings
+	settings catalog.ReplicaSettings
 }
 
 // Run reconciles until ctx ends. It returns node.ErrStateLost if the node's ID has no further use.

@@ -173,7 +173,7 @@ func (r *Replica) computeProposalDeadline(request *waitingAppend, payload *seque
 	}
 	window := sequencer.MinKeyWindow
 	if request.sendTime >= r.maintenance.windowStartTime {
-		window = max(window, r.settings.KeyWindow)
+		window = max(window, r.computeKeyWindow())
 	}
 	return min(request.deadline, request.sendTime+window)
 }
@@ -183,11 +183,10 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	if refused := r.checkAdmission(now, size, r.computeProposalDeadline(request, payload), payload); refused.code != CodeOK {
 		return refused
 	}
-	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
-	if payload.HasKey() && !r.state.IsKeyWindowRecorded() && r.host.ClusterVersion() >= ids.ClusterVersion3 &&
-		r.isKeyWindowApplied() {
-		sequencer.RecordKeyWindow(request.data)
+	if !r.proposeSettings(now) || (payload.NeedsUpgrade() && !r.canUpgrade()) {
+		return refuseHandover
 	}
+	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
 	index, err := r.core.Propose(raft.EntryClient, request.data)
 	if err != nil {
 		return refuseHandover

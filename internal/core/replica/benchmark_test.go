@@ -321,8 +321,6 @@ func BenchmarkAppendPath(b *testing.B) {
 	}
 }
 
-func (m *benchmarkMember) AreSettingsCurrent(raft.Configuration) bool { return true }
-
 func (m *benchmarkMember) GetFirstStoredOffset() uint64 { return 0 }
 
 func (m *benchmarkMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -348,8 +348,11 @@ func (c *testCluster) requireConvergence(loads ...*load) {
 				first.log, id)
 			require.Empty(c.t, member.entries, "log=%d replica=%v retains WAL entries", first.log, id)
 			if member.replica.state.KeyCount() == 0 && c.settings.Retention.MaxAge == 0 {
-				require.Equal(c.t, NoDeadline, member.replica.NextDeadline(), "log=%d replica=%v is not idle",
-					first.log, id)
+				idleDeadline := NoDeadline
+				if member.replica.isLeader() && member.replica.state.IsSegmentOpen() {
+					idleDeadline = sequencer.DefaultSegmentAge
+				}
+				require.GreaterOrEqual(c.t, member.replica.NextDeadline(), idleDeadline, "log=%d replica=%v is not idle", first.log, id)
 			}
 		}
 	}

@@ -64,7 +64,11 @@ func (r *Replica) sequenceCommitted(now time.Duration) {
 func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	var result sequencer.Result
 	if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
+		formerWindow := r.state.Settings().KeyWindow
 		result = r.state.Sequence(entry.Index, entry.Term, entry.Data)
+		if formerWindow != 0 && r.state.Settings().KeyWindow > formerWindow {
+			r.maintenance.windowStartTime = r.host.Now()
+		}
 	}
 	decided := decision{result: result, nextOffset: r.state.NextOffset()}
 	switch result.Outcome {

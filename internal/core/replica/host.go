@@ -21,9 +21,6 @@ type Host interface {
 	WallClock() int64
 	// ClusterVersion limits the formats that the replica may propose or send. It may be lower after a restart.
 	ClusterVersion() ids.ClusterVersion
-	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings that a quorum of
-	// configuration has.
-	AreSettingsCurrent(configuration raft.Configuration) bool
 	// GetFirstStoredOffset returns sequencer.Policy.FirstStoredOffset, or 0 if only applied trims remove records.
 	GetFirstStoredOffset() uint64
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.

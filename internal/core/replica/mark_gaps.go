@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // A leader repeats an EventMarkGaps that InsertMarks has not answered, with a delay that doubles between these bounds.
@@ -25,8 +24,8 @@ type MarkRequest struct {
 // BuildMarkRequest returns no gaps once InsertMarks has answered for the present term and settings. A gap may be a single
 // append, which no further measurement would divide.
 func (r *Replica) BuildMarkRequest() MarkRequest {
-	request := MarkRequest{term: r.core.Term(), maxBytes: r.settings.Retention.MaxBytes}
-	if r.isLeader() && !r.maintenance.markRequest.isAnswered && r.host.ClusterVersion() >= ids.ClusterVersion3 {
+	request := MarkRequest{term: r.core.Term(), maxBytes: r.state.Settings().Retention.MaxBytes}
+	if r.isLeader() && !r.maintenance.markRequest.isAnswered {
 		request.Gaps = r.state.FindMarkGaps(request.maxBytes)
 	}
 	return request
@@ -34,9 +33,6 @@ func (r *Replica) BuildMarkRequest() MarkRequest {
 
 func (r *Replica) requestMarks(now time.Duration) {
 	m := &r.maintenance
-	if r.host.ClusterVersion() < ids.ClusterVersion3 && len(r.state.FindMarkGaps(r.settings.Retention.MaxBytes)) > 0 {
-		m.planTime = min(m.planTime, now+versionPollInterval)
-	}
 	if len(r.BuildMarkRequest().Gaps) == 0 {
 		return
 	}
@@ -54,6 +50,6 @@ func (r *Replica) InsertMarks(request MarkRequest, boundaries []sequencer.Bounda
 		return
 	}
 	if len(boundaries) == 0 || r.proposeControl(r.host.Now(), sequencer.EncodeInsertMarks(boundaries)) {
-		r.maintenance.markRequest.isAnswered = request.maxBytes == r.settings.Retention.MaxBytes
+		r.maintenance.markRequest.isAnswered = request.maxBytes == r.state.Settings().Retention.MaxBytes
 	}
 }

@@ -266,8 +266,6 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 	}
 }
 
-func (m *testMember) AreSettingsCurrent(raft.Configuration) bool { return true }
-
 func (m *testMember) GetFirstStoredOffset() uint64 { return 0 }
 
 func (m *testMember) ClusterVersion() ids.ClusterVersion {

@@ -22,13 +22,6 @@ const (
 	DefaultKeyWindow = sequencer.DefaultKeyWindow
 )
 
-// Settings are the per-log settings from the catalog.
-type Settings struct {
-	Retention sequencer.Retention
-	// KeyWindow is how long an idempotency key is remembered. Zero selects DefaultKeyWindow.
-	KeyWindow time.Duration
-}
-
 // Config is what a replica starts from.
 type Config struct {
 	Log      ids.LogID
@@ -40,7 +33,7 @@ type Config struct {
 	Cache       *entrycache.Cache
 	DeltaBuffer *credit.DeltaBuffer
 	Scratch     *raft.Scratch
-	// Seed drives the randomized timeouts.
+	// Seed drives the randomized timeouts and the nonces of histories.
 	Seed uint64
 	// IsRollbackPossible means that the disk may have lost state; see package raft.
 	IsRollbackPossible bool
@@ -97,9 +90,9 @@ type Replica struct {
 	followerBuffer []raft.FollowerStatus
 	// needsCoreFlush means that Flush has given the core new input.
 	needsCoreFlush bool
-	// isKeyWindowRaised means that the log may have had a shorter Settings.KeyWindow.
-	isKeyWindowRaised bool
-	deadline          time.Duration
+	// seed is Config.Seed.
+	seed     uint64
+	deadline time.Duration
 }
 
 // New returns a replica. The host then reports the suspected nodes, and calls Flush.
@@ -112,7 +105,7 @@ func New(config Config, host Host) (*Replica, error) {
 	r := &Replica{
 		host: host, id: config.ID, pool: config.Pool, limits: config.Pool.Limits(),
 		account: config.Pool.NewAccount(config.Log == ids.CatalogLog),
-		state:   state, sequencedIndex: index, deadline: NoDeadline,
+		state:   state, sequencedIndex: index, deadline: NoDeadline, seed: config.Seed,
 		apply: applyState{
 			appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index,
 			checkpointJitter: uint8(config.Seed),
@@ -253,22 +246,6 @@ func (r *Replica) OnLinkReset(node ids.NodeID) { r.core.OnLinkReset(r.host.Now()
 // returns.
 func (r *Replica) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 	return r.core.TakeChangedPeers()
-}
-
-// SetSettings replaces the log's settings.
-func (r *Replica) SetSettings(settings Settings) {
-	settings.KeyWindow = min(cmp.Or(settings.KeyWindow, DefaultKeyWindow), sequencer.MaxDuration)
-	settings.Retention.MaxAge = min(settings.Retention.MaxAge, sequencer.MaxDuration)
-	if settings != r.settings {
-		if r.settings.KeyWindow != 0 && settings.KeyWindow > r.settings.KeyWindow {
-			r.isKeyWindowRaised = true
-			r.maintenance.formerWindowIndex = r.core.LastIndex()
-			r.maintenance.windowStartTime = r.host.Now()
-		}
-		r.settings = settings
-		r.maintenance.planTime = 0
-		r.maintenance.markRequest = markRequestState{}
-	}
 }
 
 // Leader returns the leader that this replica knows, or zero.

@@ -32,6 +32,12 @@ func (c *testCluster) setSettings(settings Settings) {
 	}
 }
 
+// changeSettings is setSettings with the next revision.
+func (c *testCluster) changeSettings(settings Settings) {
+	settings.Revision.Version = c.settings.Revision.Version + 1
+	c.setSettings(settings)
+}
+
 func TestReadsDoNotWaitForApply(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	c.appendAndWait(encodeAppend(sequencer.Header{RecordCount: 2}, []byte("applied")))
@@ -148,7 +154,7 @@ func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {
 	limits := createTestLimits()
 	limits.KeyBytes = 100 * sequencer.KeyMemoryBytes * 4 / 3 // One log can fill three quarters.
 	c := startCluster(t, limits, 1)
-	c.setSettings(Settings{KeyWindow: 10 * time.Second})
+	c.changeSettings(Settings{KeyWindow: 10 * time.Second})
 	appendKey := func(number int) AppendResult {
 		return c.appendAndWait(encodeAppend(sequencer.Header{
 			Key: sequencer.HashKey(fmt.Sprint(number)),
@@ -172,14 +178,14 @@ func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {
 func TestRetentionBySizeThenAge(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	retention := sequencer.Retention{MaxBytes: 1000 * recordBytes, MaxAge: time.Minute}
-	c.setSettings(Settings{Retention: retention})
+	c.changeSettings(Settings{Retention: retention})
 	writer := c.startLoad(firstLog, 1, 500)
 	c.runFor(10 * time.Second)
 	require.Positive(t, c.findLeader(firstLog).replica.Position().FirstOffset)
 	// A log whose records wait for their age still has entries that advance its time.
-	c.setSettings(Settings{Retention: sequencer.Retention{MaxBytes: retention.MaxBytes}})
+	c.changeSettings(Settings{Retention: sequencer.Retention{MaxBytes: retention.MaxBytes}})
 	c.requireConvergence(writer)
-	c.setSettings(Settings{Retention: retention})
+	c.changeSettings(Settings{Retention: retention})
 	position := c.findLeader(firstLog).replica.Position()
 	require.GreaterOrEqual(t, position.NextOffset-position.FirstOffset, uint64(1000))
 	require.Less(t, position.NextOffset-position.FirstOffset, uint64(1200))

@@ -59,7 +59,7 @@ func TestLeaderReportsWhyItCannotCommit(t *testing.T) {
 
 func TestTrimsDoNotHideALackOfCredit(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
-	c.setSettings(Settings{Retention: sequencer.Retention{MaxAge: 15 * time.Second}})
+	c.changeSettings(Settings{Retention: sequencer.Retention{MaxAge: 15 * time.Second}})
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(16 * time.Second)
 	for _, node := range c.nodes {

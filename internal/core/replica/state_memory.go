@@ -61,8 +61,7 @@ func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload
 		r.requestMaintenancePlan(now)
 		return refusal{code: CodeBusy, cause: CauseKeys}
 	}
-	// Without a quota, nothing would free the room that a producer waits for.
-	if r.state.MayAddProducerState(&payload.Producer) && !r.canGrow(credit.Producers) && r.canEnforceQuotas() {
+	if r.state.MayAddProducerState(&payload.Producer) && !r.canGrow(credit.Producers) {
 		r.requestMaintenancePlan(now)
 		return refusal{code: CodeBusy, cause: CauseProducers}
 	}
@@ -134,9 +133,6 @@ func (r *Replica) expireRefusals(now time.Duration) {
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
 	}
 }
-
-// canEnforceQuotas reports whether every node understands the control entries that free producers and keys.
-func (r *Replica) canEnforceQuotas() bool { return r.host.ClusterVersion() >= ids.ClusterVersion2 }
 
 // listFullResources returns the state of which the log holds over nine tenths of what the local node allows it.
 func (r *Replica) listFullResources() (resources []credit.Resource) {

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -88,5 +89,53 @@ func TestVersion2EntriesKeepTheirResults(t *testing.T) {
 		}
 	}
 	l.restart()
+	require.Equal(t, expectedHash, fmt.Sprintf("%016x", hash.Sum64()))
+}
+
+// commitLegacyKeyEntry commits a random entry of those with which v0.3.0 manages keys and retention.
+func (l *testLog) commitLegacyKeyEntry(random *rand.Rand) Result {
+	windowSeconds := 1 + random.Uint64N(40)
+	switch random.IntN(40) {
+	case 0:
+		return l.commit(EncodeControl(CommandShortenKeys, windowSeconds))
+	case 1:
+		return l.commit(EncodeControl(CommandExtendKeys, random.Uint64N(40)<<32|windowSeconds))
+	case 2:
+		return l.commit(EncodeControl(CommandExpireKeys, random.Uint64N(l.state.NextOffset()+1)))
+	case 3:
+		return l.commit(EncodeTrim(random.Uint64N(l.state.NextOffset() + 1)))
+	case 4:
+		offset := random.Uint64N(l.state.NextOffset() + 1)
+		body := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, offset), offset*uint64(len("value")))
+		return l.commit(append(EncodeControl(CommandInsertMarks, 0), body...))
+	case 5:
+		return l.commit(EncodeCursorUpdate(fmt.Sprint(random.IntN(3)), new(l.state.NextOffset()), Header{SetsRevision: true}))
+	case 6:
+		l.keyWindow = time.Duration(windowSeconds) * time.Second
+	}
+	data := append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashKey(fmt.Sprint(random.IntN(200)))}), "value"...)
+	if random.IntN(100) == 0 {
+		setFlag(data, flagRecordsKeyWindow)
+	}
+	return l.commit(data)
+}
+
+// Entries of payload version 3 must give the same results, keys and checkpoints as on v0.3.0, which computed expectedHash.
+func TestVersion3EntriesKeepTheirResults(t *testing.T) {
+	const expectedHash = "e8fd9a71109537ec"
+	hash := xxh3.New()
+	for seed := range uint64(50) {
+		l := createTestLog(t)
+		random := rand.New(rand.NewPCG(seed, 2))
+		for step := range uint64(1000) {
+			l.now += time.Duration(random.IntN(900)) * time.Millisecond
+			l.term = 1 + step/100
+			_, _ = fmt.Fprint(hash, l.commitLegacyKeyEntry(random), l.state.KeyCount())
+			_, _ = hash.Write(l.applied.Encode(nil))
+		}
+		for _, key := range l.keys {
+			_, _ = hash.Write(AppendKey(nil, &key))
+		}
+	}
 	require.Equal(t, expectedHash, fmt.Sprintf("%016x", hash.Sum64()))
 }

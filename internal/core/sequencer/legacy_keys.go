@@ -1,5 +1,7 @@
 package sequencer
 
+// This file executes the entries from before a log's upgrade entry exactly as v0.3.0 does, in which a key stores its expiry.
+
 import (
 	"cmp"
 	"math"
@@ -13,7 +15,7 @@ type keyExtension struct {
 	pauseTime    time.Duration
 	delaySeconds uint32
 	// windowSeconds is a window that every live key has at least. It is zero until the first CommandExtendKeys or
-	// RecordKeyWindow, and so below ids.ClusterVersion3.
+	// flagRecordsKeyWindow.
 	windowSeconds uint32
 }
 
@@ -59,7 +61,7 @@ func (s *logState) extendKeys(operand uint64) {
 // earlier ones. A later CommandExtendKeys would extend that key too, which NewSalvagedState could not tell.
 func (s *logState) raiseRecordedKeyWindow(payload *Payload) {
 	switch {
-	case !s.IsKeyWindowRecorded():
+	case s.keyExtension.windowSeconds == 0:
 		if payload.recordsKeyWindow {
 			s.keyExtension.windowSeconds = payload.keyWindowSeconds
 			s.producers.recordProducers.isVersion3 = true
@@ -70,9 +72,6 @@ func (s *logState) raiseRecordedKeyWindow(payload *Payload) {
 		s.extendKeys(uint64(payload.keyWindowSeconds))
 	}
 }
-
-// IsKeyWindowRecorded reports whether the replicated state has a lower bound of the live keys' windows.
-func (s *logState) IsKeyWindowRecorded() bool { return s.keyExtension.windowSeconds != 0 }
 
 // keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened or their
 // records were removed.
@@ -158,53 +157,6 @@ func (s *logState) convertLegacyKeys(window time.Duration) {
 	}
 	s.minKeySeconds = int64(s.logTime/time.Second) - int64(windowSeconds) + 1
 	s.lastKeyExpiry, s.keyExtension, s.keyCutoff = 0, keyExtension{}, keyCutoff{firstOffset: s.KeyFloor()}
-}
-
-// observedWindows holds lower bounds of the windows of a State's keys, which a Key does not record. It is not
-// replicated, so only plans may depend on it. The zero value knows nothing, which suits restored keys.
-type observedWindows struct {
-	// The keys from offset on have at least laterSeconds, and the live keys below it at least earlierSeconds.
-	offset                       uint64
-	earlierSeconds, laterSeconds uint32
-}
-
-// observeKeyWindow is called before the insertion of a key with offset and windowSeconds.
-func (s *State) observeKeyWindow(offset uint64, windowSeconds uint32) {
-	if windowSeconds != s.windows.laterSeconds {
-		s.windows = observedWindows{offset: offset, earlierSeconds: s.computeMinKeyWindow(), laterSeconds: windowSeconds}
-	}
-}
-
-// limitSeconds accounts for a CommandShortenKeys with the operand windowSeconds.
-func (w *observedWindows) limitSeconds(windowSeconds uint32) {
-	w.earlierSeconds = min(w.earlierSeconds, windowSeconds)
-	w.laterSeconds = min(w.laterSeconds, windowSeconds)
-}
-
-// computeMinKeyWindow returns a window, in seconds, that every live key has at least.
-func (s *State) computeMinKeyWindow() uint32 {
-	if s.KeyCount() == 0 {
-		return math.MaxUint32
-	}
-	seconds := s.windows.laterSeconds
-	if s.IsRestoringKeys() || s.keys.getOldest().Offset < s.windows.offset {
-		seconds = min(seconds, s.windows.earlierSeconds)
-	}
-	return max(seconds, s.keyExtension.windowSeconds)
-}
-
-// HasKeyWindow reports whether every live key is known to have at least window.
-func (s *State) HasKeyWindow(window time.Duration) bool {
-	return s.computeMinKeyWindow() >= roundUpToSeconds(window)
-}
-
-// planKeyExtension plans an entry until the state records window. If the keys are known to have window already, it
-// extends nothing, and only keeps that knowledge across a restart or a snapshot.
-func (p *maintenancePlanner) planKeyExtension(window time.Duration) {
-	windowSeconds := roundUpToSeconds(window)
-	if p.KeyCount() > 0 && p.keyExtension.windowSeconds < windowSeconds {
-		p.plan = Maintenance{Command: CommandExtendKeys, Operand: uint64(p.computeMinKeyWindow())<<32 | uint64(windowSeconds)}
-	}
 }
 
 func addSaturating(a, b uint32) uint32 { return a + min(b, math.MaxUint32-a) }

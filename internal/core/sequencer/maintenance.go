@@ -8,22 +8,18 @@ import (
 // firstStampInterval is the result of computeStampInterval in a new term, unless the retention age is short.
 const firstStampInterval = time.Minute
 
-// Policy is what a leader enforces through control entries. A zero field is not enforced.
+// Policy is what a leader adds to the log's settings when it plans control entries.
 type Policy struct {
-	Retention Retention
-	// KeyWindow is the longest remaining life of an idempotency key. It needs payload version 2.
-	KeyWindow time.Duration
-	// NeedsKeyExtension asks that every live key have at least KeyWindow. It needs ids.ClusterVersion3, and that no
-	// unsequenced append has a shorter window.
-	NeedsKeyExtension bool
 	// NeedsKeyMemory asks for an entry as soon as the oldest key can expire, because refused appends expire none.
 	NeedsKeyMemory bool
-	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. It needs payload version 2.
+	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. Zero sets none.
 	ProducerQuotaBytes uint64
 	// TermStartTime is the leader's monotonic clock at its election.
 	TermStartTime time.Duration
+	// WallClock is the leader's present time in Unix nanoseconds.
+	WallClock int64
 	// FirstStoredOffset is where the leader's records begin. It exceeds the state's first offset if a forced recovery has
-	// lost the entry of a committed trim that a snapshot's source had announced. It needs ids.ClusterVersion3.
+	// lost the entry of a committed trim that a snapshot's source had announced.
 	FirstStoredOffset uint64
 }
 
@@ -60,19 +56,17 @@ type maintenancePlanner struct {
 func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
 	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now), stampInterval: s.computeStampInterval(policy)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
-	planner.planTrim(policy.Retention, policy.FirstStoredOffset)
+	planner.planTrim(s.settings.Retention, policy.FirstStoredOffset)
 	if policy.NeedsKeyMemory {
 		planner.planOldestKeyExpiry()
 	}
-	planner.planKeys(policy.KeyWindow)
+	planner.planNewestKeyExpiry()
 	planner.planProducers(policy.ProducerQuotaBytes)
-	if policy.NeedsKeyExtension {
-		planner.planKeyExtension(policy.KeyWindow)
-	}
 	if term != s.stampTerm {
 		// Log time stands still until this term has a stamped entry.
 		planner.plan.Delay = 0
 	}
+	planner.planSeal(policy.WallClock)
 	return planner.plan
 }
 
@@ -80,7 +74,7 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 // of a term after its last entry, so one is due whenever the length of the term has doubled.
 func (s *State) computeStampInterval(policy Policy) time.Duration {
 	interval := firstStampInterval
-	if maxAge := policy.Retention.MaxAge; maxAge > 0 {
+	if maxAge := s.settings.Retention.MaxAge; maxAge > 0 {
 		interval = min(interval, max(maxAge/marksPerRetention, minMarkInterval))
 	}
 	return max(interval, s.stamp-policy.TermStartTime)
@@ -142,21 +136,19 @@ func (p *maintenancePlanner) planOldestKeyExpiry() {
 	p.scheduleEntry(p.computeKeyExpiry(p.keys.getOldest()))
 }
 
-func (p *maintenancePlanner) planKeys(window time.Duration) {
-	if p.keys.count == 0 {
+// planNewestKeyExpiry plans the one entry with which an idle log frees its keys. Appends expire them as they arrive.
+func (p *maintenancePlanner) planNewestKeyExpiry() {
+	if p.keys.count > 0 {
+		p.scheduleEntry(p.computeKeyExpiry(p.keys.getNewest()))
+	}
+}
+
+func (p *maintenancePlanner) planSeal(wallClock int64) {
+	if !p.IsSegmentOpen() {
 		return
 	}
-	// Appends expire keys as they arrive. An idle log needs one entry, when its newest key expires.
-	p.scheduleEntry(p.computeKeyExpiry(p.keys.getNewest()))
-	windowSeconds := uint64(roundUpToSeconds(window))
-	if windowSeconds == 0 || !p.hasKeyBeyond(p.currentTime, windowSeconds) {
-		return
-	}
-	pendingSeconds := uint64(p.keyCutoff.pendingSeconds)
-	if pendingSeconds != 0 && pendingSeconds < uint64(roundUpToSeconds(p.currentTime))+windowSeconds {
-		p.scheduleEntry(time.Duration(pendingSeconds) * time.Second)
-	} else {
-		p.plan = Maintenance{Command: CommandShortenKeys, Operand: windowSeconds}
+	if delay := p.computeSealDelay(wallClock); p.plan.Command == 0 || delay <= p.plan.Delay {
+		p.plan = Maintenance{Command: CommandSeal, Delay: delay}
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 const day = 24 * time.Hour
 
 // runIdleTerm commits what a new leader plans within duration, and returns the number of those entries.
-func (l *testLog) runIdleTerm(retention Retention, duration time.Duration) (entryCount int) {
+func (l *testLog) runIdleTerm(duration time.Duration) (entryCount int) {
 	l.term++
-	policy := Policy{Retention: retention, TermStartTime: l.now}
+	policy := Policy{TermStartTime: l.now}
 	endTime := l.now + duration
 	for {
+		policy.WallClock = l.wallClock + int64(l.now)
 		plan := l.state.PlanMaintenance(policy, l.term, l.now)
 		if plan.Command == 0 || l.now+plan.Delay >= endTime {
 			l.now = endTime
@@ -34,14 +35,15 @@ func TestIdleRecordsAndKeysExpireInShortTerms(t *testing.T) {
 	for _, termDuration := range []time.Duration{time.Hour, day, 30 * day} {
 		for retention, header := range map[Retention]Header{{MaxAge: lifetime}: {}, {}: {Key: HashKey("payment")}} {
 			l := createTestLog(t)
-			l.keyWindow = lifetime
+			l.keyWindow, l.retention = lifetime, retention
+			l.beginHistory()
 			l.commitAppend(header, "value")
 			for l.state.KeyCount() > 0 || (retention.MaxAge > 0 && l.state.FirstOffset() == 0) {
 				require.Less(t, l.now, 2*lifetime, "termDuration=%v retention=%+v", termDuration, retention)
-				require.LessOrEqual(t, l.runIdleTerm(retention, termDuration), 20)
+				require.LessOrEqual(t, l.runIdleTerm(termDuration), 20)
 			}
 			require.GreaterOrEqual(t, l.now, lifetime)
-			require.Zero(t, l.runIdleTerm(retention, lifetime), "nothing is left to expire")
+			require.Zero(t, l.runIdleTerm(lifetime), "nothing is left to expire")
 		}
 	}
 }

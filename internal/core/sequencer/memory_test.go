@@ -140,13 +140,13 @@ func createKeyed(number int) Header { return Header{Key: HashKey(strconv.Itoa(nu
 
 func TestShorterWindowFreesKeys(t *testing.T) {
 	const keyCount = 10_000
-	l := createTestLog(t)
-	l.keyWindow = 24 * time.Hour
+	l := createUpgradedLog(t)
+	l.setKeyWindow(24 * time.Hour)
 	for number := range keyCount {
 		l.commitAppend(createKeyed(number), "a")
 	}
-	l.keyWindow = time.Minute
-	policy := Policy{KeyWindow: l.keyWindow}
+	l.setKeyWindow(time.Minute)
+	policy := Policy{}
 	l.maintain(policy, time.Minute-1)
 	l.restart()
 	l.requireAppend(createKeyed(0), "a", OutcomeDuplicate, 0)
@@ -164,12 +164,12 @@ func TestShorterWindowFreesKeys(t *testing.T) {
 // A key lives for at least the shortest window since its creation, and a restart finds the same keys.
 func TestChangingWindowsNeverExpireKeysEarly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := createTestLog(t)
+		l := createUpgradedLog(t)
 		var creationTimes, windows []time.Duration
 		for number := range 40 {
-			l.keyWindow = time.Duration(rapid.IntRange(1, 60).Draw(t, "windowSeconds")) * time.Second
+			l.setKeyWindow(time.Duration(rapid.IntRange(1, 60).Draw(t, "windowSeconds")) * time.Second)
 			idleTime := time.Duration(rapid.IntRange(0, 5000).Draw(t, "idleMilliseconds")) * time.Millisecond
-			l.maintain(Policy{KeyWindow: l.keyWindow}, l.now+idleTime)
+			l.maintain(Policy{}, l.now+idleTime)
 			l.commitAppend(createKeyed(number), "a")
 			creationTimes = append(creationTimes, l.now)
 			windows = append(windows, l.keyWindow)

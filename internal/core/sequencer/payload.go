@@ -92,7 +92,7 @@ const (
 	flagKeepsOutcome = 1 << 5
 	// flagSetsRevision is Header.SetsRevision. It has no section.
 	flagSetsRevision = 1 << 6
-	// flagRecordsKeyWindow is set by RecordKeyWindow. It has no section.
+	// flagRecordsKeyWindow states that every live key has at least the window of this one. Only v0.3.0 sets it.
 	flagRecordsKeyWindow = 1 << 7
 	// flagExtendedBody marks a CommandTrim whose body is the total bytes below its offset, as a u64, and a
 	// CommandSetCursor whose body is nameBytes u8, the name and the metadata.
@@ -352,7 +352,7 @@ func (p *Payload) Decode(data []byte) error {
 func (h *Header) HasKey() bool { return h.Key != KeyHash{} }
 
 // Stamp writes the leader's clocks, the batch hash, and the window and payload hash of an idempotency key, into data,
-// from which p was decoded. The leader calls it just before it proposes data.
+// from which p was decoded. The leader calls it just before it proposes data. An upgraded log ignores keyWindow.
 func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Duration) {
 	order := binary.LittleEndian
 	order.PutUint64(data[8:], uint64(unixNanos))
@@ -365,10 +365,6 @@ func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Durati
 		order.PutUint64(data[len(data)-len(p.Body)-batchHashBytes:], hashBatch(p.Body))
 	}
 }
-
-// RecordKeyWindow makes the keyed append in data state that every live key has at least its window. It needs
-// ids.ClusterVersion3.
-func RecordKeyWindow(data []byte) { setFlag(data, flagRecordsKeyWindow) }
 
 // hashBatch returns a hash of encoded records that is not zero.
 func hashBatch(body []byte) uint64 { return max(record.HashContents(body), 1) }

@@ -41,7 +41,6 @@ func (s *State) Restore(data []byte, suffix KeySuffix) error {
 		*s, knownOffset = State{}, 0
 	}
 	s.logState = restored
-	s.windows = observedWindows{}
 	s.keys.expire(&s.logState)
 	s.pendingKeys.push(selectKeys(suffix.Keys, knownOffset, s.NextOffset()))
 	s.RestoreKeys()

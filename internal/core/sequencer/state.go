@@ -190,7 +190,6 @@ type State struct {
 	keys keyTable
 	// pendingKeys follow keys, and wait for RestoreKeys.
 	pendingKeys keyQueue
-	windows     observedWindows
 }
 
 // KeyCount returns the number of live idempotency keys, including those that wait for RestoreKeys.
@@ -260,9 +259,6 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
 		s.executeControl(term, &payload)
-		if payload.Command == CommandShortenKeys {
-			s.windows.limitSeconds(uint32(payload.ExpectedOffset))
-		}
 		s.keys.expire(&s.logState)
 		return Result{Outcome: OutcomeExecuted}
 	}
@@ -288,7 +284,6 @@ func (s *State) decideAppend(payload *Payload) Result {
 	result := s.storeRecords(payload)
 	if payload.HasKey() {
 		key := s.createKey(payload, result.Offset)
-		s.observeKeyWindow(key.Offset, payload.keyWindowSeconds)
 		s.keys.insert(&key)
 	}
 	return result

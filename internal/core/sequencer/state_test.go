@@ -26,8 +26,12 @@ type testLog struct {
 	now       time.Duration
 	wallClock int64
 	keyWindow time.Duration
-	// recordsKeyWindow makes commit call RecordKeyWindow, as a leader does from ids.ClusterVersion3 on.
-	recordsKeyWindow bool
+	// retention and segmentBytes are, with keyWindow, what the next entry with settings has.
+	retention    Retention
+	segmentBytes uint64
+	// effect is that of the last entry, and frames has the end of each append since the upgrade entry.
+	effect Effect
+	frames []mark
 }
 
 func createTestLog(t require.TestingT) *testLog {
@@ -39,13 +43,14 @@ func (l *testLog) commit(data []byte) Result {
 	if payload.Decode(data) == nil {
 		payload.Stamp(data, l.wallClock, l.now, l.keyWindow)
 	}
-	if l.recordsKeyWindow && payload.HasKey() && !l.state.IsKeyWindowRecorded() && l.state.HasKeyWindow(l.keyWindow) {
-		RecordKeyWindow(data)
-	}
 	l.index++
 	result := l.state.Sequence(l.index, l.term, data)
-	if effect := l.applied.Apply(l.index, l.term, data, result); effect.HasKey {
-		key, err := DecodeKey(AppendKey(nil, &effect.Key))
+	l.effect = l.applied.Apply(l.index, l.term, data, result)
+	if l.effect.IsUpgraded && result.Outcome == OutcomeStored {
+		l.frames = append(l.frames, mark{offset: l.applied.NextOffset(), bytes: l.effect.TotalBytes, logTime: l.effect.LogTime})
+	}
+	if l.effect.HasKey {
+		key, err := DecodeKey(AppendKey(nil, &l.effect.Key))
 		require.NoError(l.t, err)
 		l.keys = append(l.keys, key)
 	}
@@ -190,14 +195,15 @@ func TestCursors(t *testing.T) {
 }
 
 func TestTrimKeepsRecordsOfLiveKeys(t *testing.T) {
-	l := createTestLog(t)
+	l := createUpgradedLog(t)
 	body := string(make([]byte, minMarkBytes))
 	l.commitAppend(Header{}, body)
 	l.commitAppend(Header{Key: HashKey("payment")}, body)
 	l.commitAppend(Header{}, body)
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 1}, l.commit(EncodeTrim(3)))
+	l.setRetention(Retention{MaxBytes: 1})
 	require.Equal(t, Maintenance{Command: CommandAdvanceTime, Delay: testKeyWindow},
-		l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: 1}}, l.term, l.now))
+		l.state.PlanMaintenance(Policy{}, l.term, l.now))
 	l.now += testKeyWindow
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 3}, l.commit(EncodeTrim(3)))
 	require.Zero(t, l.state.RetainedBytes())
@@ -208,7 +214,7 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 	const recordCount, keptCount, interval = 30_000, 5000, 100 * time.Millisecond
 	body := string(make([]byte, 100))
 	for _, retention := range []Retention{{MaxBytes: keptCount * 100}, {MaxAge: keptCount * interval}} {
-		l := createTestLog(t)
+		l := createUpgradedLog(t)
 		for count := uint64(1); count <= recordCount; count++ {
 			l.now += interval
 			l.commitAppend(Header{}, body)
@@ -216,7 +222,8 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 			if count < recordCount/2 {
 				continue
 			}
-			if plan := l.state.PlanMaintenance(Policy{Retention: retention}, l.term, l.now); plan.Command == CommandTrim {
+			l.setRetention(retention)
+			if plan := l.state.PlanMaintenance(Policy{}, l.term, l.now); plan.Command == CommandTrim {
 				l.commit(EncodeTrim(plan.Operand))
 			}
 			retainedCount := count - l.state.FirstOffset()
@@ -232,16 +239,17 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 func TestLoweredRetentionIsNotExceededMuch(t *testing.T) {
 	const keptCount, valueBytes = 100, 10_000
 	body := string(make([]byte, valueBytes))
-	policy := Policy{Retention: Retention{MaxBytes: keptCount * valueBytes}}
+	policy := Policy{}
 	// The excess after the first trim depends on the distance from the last mark.
 	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
-		l := createTestLog(t)
+		l := createUpgradedLog(t)
 		for range recordCount {
 			l.commitAppend(Header{}, body)
 		}
+		l.setRetention(Retention{MaxBytes: keptCount * valueBytes})
 		l.commit(EncodeTrim(l.state.PlanMaintenance(policy, l.term, l.now).Operand))
 		var boundaries []Boundary
-		for _, gap := range l.state.FindMarkGaps(policy.Retention.MaxBytes) {
+		for _, gap := range l.state.FindMarkGaps(l.retention.MaxBytes) {
 			for size := gap.SpacingBytes; size < gap.KeptBytes+gap.SpacingBytes; size += gap.SpacingBytes {
 				offset := (gap.End.Bytes - size) / valueBytes
 				boundaries = append(boundaries, Boundary{Offset: offset, Bytes: offset * valueBytes})
@@ -260,12 +268,13 @@ func TestLoweredAgeIsNotExceededMuch(t *testing.T) {
 	const keptCount = 100
 	maxRetainedCount := 0
 	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
-		l := createTestLog(t)
+		l := createUpgradedLog(t)
 		for range recordCount {
 			l.now += time.Second
 			l.commitAppend(Header{}, "value")
 		}
-		plan := l.state.PlanMaintenance(Policy{Retention: Retention{MaxAge: keptCount * time.Second}}, l.term, l.now)
+		l.setRetention(Retention{MaxAge: keptCount * time.Second})
+		plan := l.state.PlanMaintenance(Policy{}, l.term, l.now)
 		require.Equal(t, CommandTrim, plan.Command)
 		l.commit(EncodeTrim(plan.Operand))
 		retainedCount := recordCount - int(l.state.FirstOffset())

@@ -23,13 +23,12 @@ import (
 
 // Config holds the constants of a Set. Fields without a comment are those of node.Config.
 type Config struct {
-	NodeID             ids.NodeID
-	MemoryLimit        int64
-	MaxAppendBytes     int
-	ThreadCount        int
-	GetClusterVersion  func() ids.ClusterVersion
-	AreSettingsCurrent func(log ids.LogID, configuration raft.Configuration, startTime time.Time) bool
-	OnLeadership       func(ids.LogID)
+	NodeID            ids.NodeID
+	MemoryLimit       int64
+	MaxAppendBytes    int
+	ThreadCount       int
+	GetClusterVersion func() ids.ClusterVersion
+	OnLeadership      func(ids.LogID)
 	// OnMarkGaps receives replica.EventMarkGaps. It must not block.
 	OnMarkGaps func(ids.LogID)
 	// EntryCacheBytes is the initial limit of all entry caches together.

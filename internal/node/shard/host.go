@@ -26,8 +26,6 @@ type HostedReplica struct {
 	leader leaderCell
 	// isDamaged means that the replica could not start.
 	isDamaged atomic.Bool
-	// pendingUpdateCount counts the calls of Update that have not reached the replica.
-	pendingUpdateCount atomic.Int32
 	// recoveryPoints is never nil once the node lists the replica.
 	recoveryPoints atomic.Pointer[[]ids.RecoveryPoint]
 
@@ -46,9 +44,6 @@ type HostedReplica struct {
 	// gaugeValues is the replica's part of each of replicaGauges. An input makes it outdated.
 	gaugeValues      gaugeValues
 	hasCurrentGauges bool
-	// settingsCheckTime is the time of the first call of AreSettingsCurrent in settingsTerm.
-	settingsTerm      uint64
-	settingsCheckTime time.Time
 }
 
 // touch returns the replica for an input, and makes the shard flush it at the end of the iteration.
@@ -81,14 +76,6 @@ func (h *HostedReplica) ClusterVersion() ids.ClusterVersion {
 
 func (h *HostedReplica) GetFirstStoredOffset() uint64 {
 	return h.shard.set.services.Engine.GetFirstStoredOffset(h.log)
-}
-
-func (h *HostedReplica) AreSettingsCurrent(configuration raft.Configuration) bool {
-	if term := h.replica.Term(); term != h.settingsTerm {
-		h.settingsTerm, h.settingsCheckTime = term, time.Now()
-	}
-	areCurrent := h.shard.set.config.AreSettingsCurrent
-	return (areCurrent == nil || areCurrent(h.log, configuration, h.settingsCheckTime)) && h.pendingUpdateCount.Load() == 0
 }
 
 func (h *HostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }

@@ -54,9 +54,7 @@ func (h *HostedReplica) Update(otherReplicas []ids.ReplicaID, points []ids.Recov
 	if config := h.RestartConfig.Load(); config != nil {
 		config.Settings = settings
 	}
-	h.pendingUpdateCount.Add(1)
 	h.Post(func(r *replica.Replica) {
-		h.pendingUpdateCount.Add(-1)
 		h.otherReplicas = otherReplicas
 		r.SetOtherReplicas(otherReplicas)
 		r.SetSettings(settings)

@@ -14,7 +14,6 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/placement"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -207,6 +206,32 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 	})
 }
 
+// namesSettings reports whether request sets a field of catalog.Settings.
+func namesSettings(request *weirv1.UpdateLogRequest) bool {
+	return cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil || request.KafkaLogAppendTime != nil
+}
+
+// changeSettings gives log, which is to be committed on state, the settings that request names.
+func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.UpdateLogRequest) (err error) {
+	if !namesSettings(request) {
+		return nil
+	}
+	former := log.Settings
+	log.Settings, err = mergeSettings(former, request)
+	switch version := state.ClusterVersion(); {
+	case err != nil:
+		return err
+	case version < ids.ClusterVersion4 && (log.Settings != former || log.SettingsVersion != 0):
+		// Equal values may repeat a change that was not confirmed.
+		return fmt.Errorf("%w: the settings of log %q cannot change at cluster version %d; repeat the change after all nodes are upgraded",
+			catalog.ErrPrecondition, log.Name, version)
+	case version >= ids.ClusterVersion4 && state.AreSettingsInherited(log):
+		// The log may have other settings than the catalog, so equal values are a change too.
+		log.SettingsVersion = state.Version + 1
+	}
+	return nil
+}
+
 // DeleteLog removes a log and its data; see cluster.Cluster.DeleteLogs.
 func (s *Service) DeleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) (*weirv1.DeleteLogResponse, error) {
 	return &weirv1.DeleteLogResponse{}, cluster.ConvertError(s.deleteLog(ctx, request))
@@ -269,9 +294,9 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 	if request.KafkaTopic != "" {
 		return &weirv1.UpdateLogResponse{}, cluster.ConvertError(s.updateTopic(ctx, request))
 	}
-	var former catalog.Log
+	var id ids.LogID
 	err := s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
-		former = *log
+		id = log.ID
 		if request.ReplicaCount != nil {
 			addedCount := int(*request.ReplicaCount) - log.ReplicaCount
 			log.ReplicaCount = int(*request.ReplicaCount)
@@ -289,28 +314,16 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 		if request.KafkaConsumersStopped {
 			log.MarkKafkaConsumersStopped()
 		}
-		log.Settings, err = mergeSettings(log.Settings, request)
+		err = changeSettings(state, log, request)
 		if err != nil || request.Confirm {
 			return err
 		}
 		return s.checkLosslessUpdate(ctx, state, state.Log(log.ID), log)
 	})
-	hasLimit := cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil
-	if err == nil && (hasLimit || request.KafkaLogAppendTime != nil) {
-		err = s.confirmUpdate(ctx, &former, request)
+	if err == nil && namesSettings(request) {
+		err = s.cluster.ConfirmSettings(ctx, id)
 	}
 	return &weirv1.UpdateLogResponse{}, cluster.ConvertError(err)
-}
-
-// confirmUpdate confirms the change that request has made to former. An unchanged window counts as raised, because
-// request may repeat an unconfirmed raise. The leader then extends only keys that may have a shorter window. Cluster
-// version 2 cannot extend keys, but records whether the settings were ever changed.
-func (s *Service) confirmUpdate(ctx context.Context, former *catalog.Log, request *weirv1.UpdateLogRequest) error {
-	window := cmp.Or(time.Duration(request.GetIdempotencyWindowMs())*time.Millisecond, replica.DefaultKeyWindow)
-	formerWindow := cmp.Or(former.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
-	mayRepeatRaise := former.SettingsVersion != 0 || s.cluster.Catalog().ClusterVersion() != ids.ClusterVersion2
-	isWindowRaised := request.IdempotencyWindowMs != nil && (window > formerWindow || (window == formerWindow && mayRepeatRaise))
-	return s.cluster.ConfirmSettings(ctx, former.ID, isWindowRaised)
 }
 
 // ListLogs returns one page of logs in name order.

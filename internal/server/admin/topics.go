@@ -74,11 +74,10 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 		logs = state.ListTopicLogs(request.KafkaTopic)
 		for _, log := range logs {
 			changed := *log
-			changed.Settings, err = mergeSettings(log.Settings, request)
-			if err != nil {
+			if err := changeSettings(state, &changed, request); err != nil {
 				return delta, err
 			}
-			if !log.Deleting && changed.Settings != log.Settings {
+			if !log.Deleting && (changed.Settings != log.Settings || changed.SettingsVersion != log.SettingsVersion) {
 				delta.PutLogs = append(delta.PutLogs, changed)
 			}
 		}
@@ -94,7 +93,7 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 	confirmations.SetLimit(maxConcurrentConfirmations)
 	for _, log := range logs {
 		if !log.Deleting {
-			confirmations.Go(func() error { return s.confirmUpdate(ctx, log, request) })
+			confirmations.Go(func() error { return s.cluster.ConfirmSettings(ctx, log.ID) })
 		}
 	}
 	return reportIncompleteChange(confirmations.Wait())

@@ -98,5 +98,9 @@ func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
 		for range 2 {
 			require.NoError(t, f.trySetDefaultWindow(replicas[0]))
 		}
+		require.ErrorContains(t, f.tryRaiseWindow(replicas[0]), "cannot change at cluster version 3")
+		f.ListOthers(replicas...)[0].Start()
+		f.raiseWindow()
+		f.requireExtendedKey()
 	})
 }

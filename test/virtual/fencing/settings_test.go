@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -77,23 +78,20 @@ func TestLogThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
 	})
 }
 
-func TestRaisedWindowIsNotConfirmedWhileAReplicaMayLeadWithTheFormerOne(t *testing.T) {
+func TestReplicaThatMissedARaiseLeadsWithTheRaisedWindow(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		leader := f.FindLeader(testLog)
-		setWindow := func(window time.Duration) error {
-			request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(window.Milliseconds()))}
-			_, err := leader.Admin.UpdateLog(f.newContext(time.Minute), request)
-			return err
-		}
-		f.Isolate(f.ListOthers(leader)[0])
+		lagging := f.ListOthers(leader)[0]
+		f.Isolate(lagging)
 		time.Sleep(healTime)
-		require.NoError(t, setWindow(time.Minute))
-		for range 2 {
-			require.ErrorContains(t, setWindow(time.Hour), "have not confirmed it")
-		}
+		require.NoError(t, f.tryRaiseWindow(leader))
 		f.healPartition()
-		require.NoError(t, setWindow(time.Hour))
+		f.WaitUntil("the replica leads", func(ctx context.Context) error {
+			_, err := leader.Admin.TransferLeader(ctx, &weirv1.TransferLeaderRequest{Log: testLog, ToNode: lagging.Name})
+			return err
+		})
+		f.requireExtendedKey()
 	})
 }
 

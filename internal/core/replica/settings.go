@@ -1,0 +1,143 @@
+package replica
+
+// This file turns the settings that a leader has from its catalog and its node into entries of the log.
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// upgradeSpread is the time over which the idle logs of a node propose their upgrade entries.
+const upgradeSpread = 10 * time.Second
+
+// Settings are what a replica proposes when it leads. They may be outdated, so only the log's own take effect.
+type Settings struct {
+	// These fields are those of sequencer.Settings. Zero selects the default.
+	Retention    sequencer.Retention
+	KeyWindow    time.Duration
+	Revision     sequencer.Revision
+	SegmentBytes uint64
+	SegmentAge   time.Duration
+	// MinOffset is the lowest offset that new records may get.
+	MinOffset uint64
+	// IsFromVersion3 means that the catalog preceded ids.ClusterVersion4. It may lack a confirmed change that no entry of
+	// the log has, so it must not supply the upgrade entry.
+	IsFromVersion3 bool
+}
+
+func (s *Settings) buildReplicated() sequencer.Settings {
+	return sequencer.Settings{
+		Retention: s.Retention, KeyWindow: s.KeyWindow, Revision: s.Revision, SegmentBytes: s.SegmentBytes,
+		SegmentAge: s.SegmentAge,
+	}.ApplyDefaults()
+}
+
+// SetSettings replaces the settings that the replica proposes.
+func (r *Replica) SetSettings(settings Settings) {
+	settings.KeyWindow = settings.buildReplicated().KeyWindow
+	if settings == r.settings {
+		return
+	}
+	if settings.KeyWindow > r.settings.KeyWindow {
+		r.maintenance.windowStartTime = r.host.Now()
+	}
+	r.settings = settings
+	r.maintenance.planTime = 0
+	r.maintenance.hasProposedSettings = false
+	r.maintenance.markRequest = markRequestState{}
+}
+
+// LogSettings returns the settings that the log's entries have made, and whether it has any.
+func (r *Replica) LogSettings() (settings sequencer.Settings, isUpgraded bool) {
+	return r.state.Settings(), r.state.IsUpgraded()
+}
+
+// HasCommittedSettings reports whether the log has the retention and the window of SetSettings, or those of a later change.
+func (r *Replica) HasCommittedSettings() bool {
+	if !r.state.IsUpgraded() {
+		// No replica has other settings for a log whose settings were never changed.
+		return r.canUpgrade() && r.settings.Revision.Version == 0
+	}
+	current := r.state.Settings()
+	return current.Merge(r.settings.buildReplicated()).Revision == current.Revision
+}
+
+// canUpgrade reports whether the leader may propose the entries of ids.ClusterVersion4.
+func (r *Replica) canUpgrade() bool {
+	return r.state.IsUpgraded() || (r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)
+}
+
+func (r *Replica) needsHistory() bool {
+	return !r.state.HasHistory(r.core.Term()) || r.settings.MinOffset > r.state.MinOffset()
+}
+
+// proposeSettings precedes each proposal of a leader, and reports whether that may follow. It adds an entry at most once
+// for each term and each change of r.settings. The proposal does not wait for its commit.
+func (r *Replica) proposeSettings(now time.Duration) (canPropose bool) {
+	m := &r.maintenance
+	if m.hasProposedSettings || !r.canUpgrade() {
+		return true
+	}
+	proposed := r.settings.buildReplicated()
+	current := r.state.Settings()
+	var data []byte
+	switch {
+	case r.needsHistory():
+		data = sequencer.EncodeBeginHistory(r.createHistoryNonce(now), r.settings.MinOffset, proposed)
+	case current.Merge(proposed) != current:
+		data = sequencer.EncodeSettings(proposed)
+	}
+	if data != nil {
+		if !r.proposeControl(now, data) {
+			return false
+		}
+		if r.sequencedIndex >= m.settingsIndex || proposed.KeyWindow < m.minProposedWindow {
+			m.minProposedWindow = proposed.KeyWindow
+		}
+		m.settingsIndex = m.proposedIndex
+		m.planTime = 0
+	}
+	m.hasProposedSettings = true
+	return true
+}
+
+// createHistoryNonce also differs between two copies of a replica that are recovered with the same Config.Seed.
+func (r *Replica) createHistoryNonce(now time.Duration) uint64 {
+	return xxh3.HashSeed(fmt.Append(nil, r.id, r.core.Term(), r.host.WallClock(), now), r.seed)
+}
+
+// findSettingsTime returns when a leader without other proposals must call proposeSettings. Another segment size waits
+// for the next append, so that elections cost an idle log no entry.
+func (r *Replica) findSettingsTime(now time.Duration) time.Duration {
+	m := &r.maintenance
+	switch {
+	case m.hasProposedSettings || !r.canUpgrade():
+		return NoDeadline
+	case !r.HasCommittedSettings(), r.state.IsUpgraded() && r.needsHistory():
+		return now
+	case r.state.IsUpgraded() || r.state.NextOffset() == 0:
+		return NoDeadline
+	}
+	if m.upgradeTime == 0 {
+		m.upgradeTime = now + time.Duration(r.seed%uint64(upgradeSpread))
+	}
+	return m.upgradeTime
+}
+
+// computeKeyWindow returns the shortest window that the next proposal of a leader can meet.
+func (r *Replica) computeKeyWindow() time.Duration {
+	m := &r.maintenance
+	window := r.settings.KeyWindow
+	if r.state.IsUpgraded() {
+		window = min(window, r.state.Settings().KeyWindow)
+	}
+	if r.sequencedIndex < m.settingsIndex {
+		window = min(window, m.minProposedWindow)
+	}
+	return window
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+func encodeKeyedAppend(key string) []byte {
+	return encodeAppend(sequencer.Header{Key: sequencer.HashKey(key)}, []byte("record"))
+}
+
+func (c *testCluster) transferLeadership(node ids.NodeID) *Replica {
+	c.findLeader(firstLog).drive(func(r *Replica) { require.NoError(c.t, r.TransferLeadership(ids.NewReplicaID(node, 1))) })
+	c.runFor(time.Second)
+	require.Equal(c.t, node, c.findLeader(firstLog).node.id)
+	return c.findLeader(firstLog).replica
+}
+
+func TestUpgradeEntryCostsTheFirstAppendNoRoundTrip(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog).replica
+	c.runFor(time.Minute)
+	require.False(t, leader.state.IsUpgraded(), "an empty log needs no entry")
+	c.submit(firstLog, encodeKeyedAppend("first"), c.now+time.Second, func(AppendResult) {})
+	require.Equal(t, leader.core.CommitIndex()+2, leader.core.LastIndex())
+	c.runFor(time.Second)
+	require.True(t, leader.state.IsSegmentOpen())
+}
+
+func TestIdleLogIsUpgradedOnlyByACatalogOfClusterVersion4(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog).replica
+	for version, isFromVersion3 := range map[ids.ClusterVersion]bool{ids.ClusterVersion3: false, ids.ClusterVersion4: true} {
+		c.clusterVersion = version
+		c.setSettings(Settings{IsFromVersion3: isFromVersion3})
+		require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
+		require.Equal(t, CodeBusy, c.appendAndWait(sequencer.EncodeSetCursorWithMetadata("c", 0, "m", sequencer.Header{})).Code)
+		c.runFor(time.Minute)
+		require.False(t, leader.state.IsUpgraded())
+		require.False(t, leader.HasCommittedSettings())
+		c.clusterVersion = ids.ClusterVersion3
+	}
+	c.setSettings(Settings{IsFromVersion3: true})
+	c.clusterVersion = ids.ClusterVersion4
+	c.setSettings(Settings{})
+	c.runFor(upgradeSpread + time.Second)
+	require.True(t, leader.state.IsUpgraded())
+}
+
+func TestLeaderWithFormerSettingsFollowsThoseOfTheLog(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setSettings(Settings{KeyWindow: time.Second, Retention: sequencer.Retention{MaxAge: time.Second}})
+	first := c.findLeader(firstLog)
+	first.drive(func(r *Replica) {
+		r.SetSettings(Settings{KeyWindow: time.Hour, Revision: sequencer.Revision{Version: 2}})
+	})
+	require.False(t, first.replica.HasCommittedSettings())
+	c.runFor(100 * time.Millisecond)
+	require.True(t, first.replica.HasCommittedSettings())
+
+	leader := c.transferLeadership(2)
+	c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record")))
+	c.appendAndWait(encodeKeyedAppend("payment"))
+	c.runFor(time.Minute)
+	require.Equal(t, sequencer.OutcomeDuplicate, c.appendAndWait(encodeKeyedAppend("payment")).Result.Outcome)
+	require.Zero(t, leader.state.FirstOffset())
+}
+
+func TestSegmentSizeChangesOncePerTermAndOnlyWithAnAppend(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	for _, node := range c.nodes {
+		node.members[0].drive(func(r *Replica) { r.SetSettings(Settings{SegmentBytes: uint64(node.id) << 20}) })
+	}
+	data := func() []byte { return encodeAppend(sequencer.Header{}, []byte("record")) }
+	c.appendAndWait(data())
+	leader := c.transferLeadership(2)
+	index := leader.core.LastIndex()
+	c.runFor(time.Minute)
+	require.EqualValues(t, 1<<20, leader.state.Settings().SegmentBytes)
+	for range 3 {
+		c.appendAndWait(data())
+		c.runFor(time.Minute)
+	}
+	require.EqualValues(t, 2<<20, leader.state.Settings().SegmentBytes)
+	require.Equal(t, index+4, leader.core.LastIndex())
+}
