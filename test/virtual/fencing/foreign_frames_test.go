@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/record"
@@ -39,27 +37,6 @@ func (f fixture) tearRecordWithAFrame() []*virtual.Node {
 	return replicas
 }
 
-// requireUnverifiedFrame checks that archive has expectedValues, and returns the foreign frame only on request.
-func (f fixture) requireUnverifiedFrame(archive *weirv1.Archive, expectedValues ...string) {
-	var values []string
-	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}
-	page, err := f.Admin().ReadArchive(f.t.Context(), request)
-	for ; len(page.GetRecords()) > 0; page, err = f.Admin().ReadArchive(f.t.Context(), request) {
-		values = append(values, listValues(page.Records)...)
-		request.From = page.Records[len(page.Records)-1].Offset + 1
-	}
-	require.Equal(f.t, expectedValues, values)
-	require.Error(f.t, err)
-
-	request.From = 9
-	_, err = f.Admin().ReadArchive(f.t.Context(), request)
-	require.Equal(f.t, codes.FailedPrecondition, status.Code(err), "err=%v", err)
-	request.IncludeUnverified = true
-	page, err = f.Admin().ReadArchive(f.t.Context(), request)
-	require.NoError(f.t, err)
-	require.Equal(f.t, []string{"foreign"}, listValues(page.Records))
-}
-
 func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
@@ -67,13 +44,13 @@ func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
 		preview, err := replicas[2].Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog})
 		require.NoError(t, err)
 		require.EqualValues(t, 2, preview.NextOffset)
-		require.EqualValues(t, 10, preview.GetUnverifiedNextOffset())
+		require.Nil(t, preview.UnverifiedNextOffset)
 	})
 }
 
 func TestArchiveDoesNotExportAFrameInsideATornRecord(t *testing.T) {
 	t.Parallel()
-	for survivorIndex, expectedValues := range map[int][]string{0: nil, 2: {"linked"}} {
+	for survivorIndex, expectedArchives := range map[int][][]string{0: nil, 2: {{"linked"}, {"linked"}}} {
 		t.Run(fmt.Sprintf("survivorIndex=%d", survivorIndex), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 				replicas := f.tearRecordWithAFrame()
@@ -81,11 +58,7 @@ func TestArchiveDoesNotExportAFrameInsideATornRecord(t *testing.T) {
 				_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
 				require.NoError(t, err)
 				time.Sleep(healTime)
-				archives := f.listArchives()
-				require.Len(t, archives, 2)
-				for _, archive := range archives {
-					f.requireUnverifiedFrame(archive, expectedValues...)
-				}
+				require.Equal(t, expectedArchives, f.readArchives(testLog, true))
 			})
 		})
 	}

@@ -3,18 +3,15 @@ package fencing
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -44,10 +41,10 @@ func (f fixture) writeForeignFrames(node *virtual.Node, fileOffset int64, frames
 }
 
 // loseWALsWithAForeignBlock leaves two replicas without a WAL, one of them with about 80 foreign records of foreignAge.
-// It returns the third replica, which has only the first of values, and the intact one.
+// It returns the third replica, which has only the first of values.
 func (f fixture) loseWALsWithAForeignBlock(
 	foreignIndex, valueCount int, foreignAge time.Duration,
-) (outdated, intact *virtual.Node, values []string) {
+) (outdated *virtual.Node, values []string) {
 	replicas := f.FindReplicas(testLog)
 	time.Sleep(checkpointTime)
 	replicas[2].Stop()
@@ -61,7 +58,7 @@ func (f fixture) loseWALsWithAForeignBlock(
 	f.loseWALs(replicas[:2]...)
 	replicas[2].Start()
 	time.Sleep(healTime)
-	return replicas[2], replicas[1-foreignIndex], values
+	return replicas[2], values
 }
 
 func TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock(t *testing.T) {
@@ -76,7 +73,7 @@ func TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock(t *testing.T) {
 		for foreignIndex := range 2 {
 			t.Run(fmt.Sprintf("%s,foreignIndex=%d", name, foreignIndex), func(t *testing.T) {
 				runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
-					outdated, _, values := f.loseWALsWithAForeignBlock(foreignIndex, test.valueCount, test.foreignAge)
+					outdated, values := f.loseWALsWithAForeignBlock(foreignIndex, test.valueCount, test.foreignAge)
 					require.NoError(t, f.tryRecovery(outdated, testLog))
 					time.Sleep(healTime)
 					f.requireValues(testLog, values...)
@@ -88,13 +85,8 @@ func TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock(t *testing.T) {
 
 func TestRecoveryAvoidsANewerForeignBlockWithMoreRecordsThanTheLog(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
-		outdated, intact, values := f.loseWALsWithAForeignBlock(0, 20, 0)
-		err := f.tryRecovery(outdated, testLog)
-		knownbug.ExpectFailure(t, "checkpoints-1", func(t require.TestingT) { require.NoError(t, err) })
-		require.ErrorContains(t, err, "another first frame")
-		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: intact.Name, Confirm: true}
-		_, err = outdated.Admin.RecoverLog(f.newContext(time.Minute), request)
-		require.NoError(t, err)
+		outdated, values := f.loseWALsWithAForeignBlock(0, 20, 0)
+		require.NoError(t, f.tryRecovery(outdated, testLog))
 		time.Sleep(healTime)
 		f.requireValues(testLog, values...)
 	})
@@ -122,12 +114,7 @@ func TestRecoveryAvoidsAnOlderForeignStartOfTwoBlocks(t *testing.T) {
 		f.loseWALs(replicas[:2]...)
 		replicas[2].Start()
 		time.Sleep(healTime)
-		err := f.tryRecovery(replicas[2], testLog)
-		knownbug.ExpectFailure(t, "checkpoints-1", func(t require.TestingT) { require.NoError(t, err) })
-		require.ErrorContains(t, err, "another first frame")
-		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[1].Name, Confirm: true}
-		_, err = replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
-		require.NoError(t, err)
+		require.NoError(t, f.tryRecovery(replicas[2], testLog))
 		time.Sleep(healTime)
 		f.requireValues(testLog, values...)
 	})
@@ -158,15 +145,8 @@ func TestRecoveryKeepsTheFirstBlockBeforeANewerForeignBlock(t *testing.T) {
 				time.Sleep(healTime)
 				actual, err := f.readValues(replicas[2], testLog)
 				require.NoError(t, err)
-				require.GreaterOrEqual(t, len(actual), 6)
 				require.Equal(t, values[:len(actual)], actual)
-				requireFirstBlock := func(t require.TestingT) { require.Greater(t, len(actual), 10) }
-				if isForeign {
-					knownbug.ExpectFailure(t, "vault-1", requireFirstBlock)
-					require.Subset(t, slices.Concat(f.readArchives(testLog, true)...), values[len(actual):11])
-				} else {
-					requireFirstBlock(t)
-				}
+				require.Greater(t, len(actual), 10)
 			})
 		})
 	}

@@ -47,7 +47,7 @@ func (f fixture) startSnapshotWithoutSpace(t *testing.T, keepsLimit bool, failin
 
 func (f fixture) hasFirstSegment(node *virtual.Node) bool {
 	path, _ := f.findSegmentValue(node, "shared")
-	return strings.HasSuffix(path, "-0-0-0-0.seg") // A later segment may reuse the file with its content.
+	return strings.Contains(path, "-0-0-0-0-") // A later segment may reuse the file with its content.
 }
 
 func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
