@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -69,7 +68,7 @@ func (s *Server) newHTTPRoutes() map[string]http.Handler {
 			// A scrape visits every replica on the event loop.
 			MaxRequestsInFlight: maxConcurrentScrapes,
 			ErrorHandling:       promhttp.ContinueOnError,
-			ErrorLog:            slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+			ErrorLog:            newErrorLog(s.config.Logger),
 		}),
 		"GET /{$}":                 statuspage.NewHandler(),
 		"GET /assets/":             statuspage.NewHandler(),

@@ -195,7 +195,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		WriteTimeout:      httpWriteTimeout,
 		ReadTimeout:       2 * time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          newErrorLog(s.config.Logger),
 	}
 	serveHTTP := httpServer.Serve
 	if s.config.Certificates != nil {

@@ -41,8 +41,14 @@ func Main() int {
 		cancel(nil)
 		signal.Stop(signals)
 	}()
-	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "weir:", describeError(err)+findConnectionHint(err.Error()))
+	root := NewRootCommand()
+	defer func() {
+		if output, isQueued := root.ErrOrStderr().(*daemon.LogOutput); isQueued {
+			output.Flush()
+		}
+	}()
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "weir:", describeError(err)+findConnectionHint(err.Error()))
 		return 1
 	}
 	return 0

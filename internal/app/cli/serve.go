@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"github.com/saltmarsh/weir/internal/app/config"
@@ -23,12 +21,9 @@ func newServeCommand(options *globalOptions) *cobra.Command {
 			if err := config.Load(settingFlags); err != nil {
 				return err
 			}
-			handlerOptions := &slog.HandlerOptions{Level: settings.LogLevel}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), handlerOptions)
-			if options.json {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), handlerOptions)
-			}
-			return daemon.Run(command.Context(), settings, slog.New(handler))
+			output := daemon.OpenLogOutput(command.ErrOrStderr(), settings.LogLevel, options.json)
+			command.Root().SetErr(output)
+			return daemon.Run(command.Context(), settings, output)
 		},
 	}
 	command.Flags().AddFlagSet(settingFlags)

@@ -59,7 +59,7 @@ type Host struct {
 
 // Run serves until ctx ends or the node fails. It adapts the runtime's heap and threads to the node, so a process
 // calls it once.
-func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, settings config.Node, output *LogOutput) (err error) {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 			return fmt.Errorf("no --name given, and the host name is unknown: %w", err)
 		}
 	}
-	logger = logger.With("node", settings.Name)
+	logger := output.logger.With("node", settings.Name)
 	descriptors, err := filelimit.ReadBudget()
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		},
 		Exit:  func() { os.Exit(1) },
-		Abort: func() { abortProcess(logger) },
+		Abort: func() { abortProcess(logger, output) },
 	}, settings, logger)
 }
 
@@ -199,9 +199,10 @@ func writeDirtyPages(fileSystem vfs.FS, directory string) {
 }
 
 // abortProcess ends a process that cannot stop in order, such as one whose disk hangs. It is as safe as a crash.
-func abortProcess(logger *slog.Logger) {
+func abortProcess(logger *slog.Logger, output *LogOutput) {
 	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
-	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
+	_ = pprof.Lookup("goroutine").WriteTo(output, 1)
+	output.Flush()
 	os.Exit(1)
 }
 
