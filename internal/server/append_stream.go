@@ -18,6 +18,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
@@ -83,8 +84,6 @@ type appendStream struct {
 	spareResults []node.AppendResult
 	// noticeIndex is the index of the next leader notice. It belongs to the sending goroutine.
 	noticeIndex uint64
-	// wokenNoticeIndex is the end of the notices for which the stream was last woken. It belongs to heartbeatSweeper.
-	wokenNoticeIndex uint64
 }
 
 // responseStorage is the memory of one response. It is pooled, so that an idle stream holds none.
@@ -305,6 +304,8 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	canAppendToAll := a.caller.HasRight(catalog.RightAppend, "")
 	nowMs := a.service.clock.readMilliseconds()
 	revocationErr := a.caller.CheckRevocation(state)
+	origin := admission.Origin{Token: a.caller.GetTokenName(), QueueDelay: a.connection.QueueDelay()}
+	a.connection.RecordAppend()
 	for _, request := range appends {
 		refusal := revocationErr
 		if refusal == nil && !canAppendToAll {
@@ -330,13 +331,14 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				Timeout:            computeStreamTimeout(state, request, nowMs),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				RequestID:          request.RequestId,
+				Origin:             origin,
 			})
 		}
 	}
 	if len(batch) > 0 {
 		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
 		delay := computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs))
-		isEvidence := a.transit.recordArrival(a.service.clock.readElapsed(), delay)
+		isEvidence := a.transit.recordArrival(a.service.clock.readElapsed(), delay, origin.QueueDelay)
 		if isEvidence {
 			localNode.RecordClientDelay(delay, len(batch))
 		}

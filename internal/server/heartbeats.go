@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/server/cpusched"
 )
 
 // sweepInterval fits twice in the heartbeat interval, so the sweep that follows a response can be skipped.
@@ -15,13 +17,19 @@ const sweepInterval = weirv1.AppendHeartbeatInterval / 2
 // noticeDelay collects the elections of one failover into few responses.
 const noticeDelay = 10 * time.Millisecond
 
-// noticeWakesPerThread bounds the streams that are woken for notices in each noticeDelay. A response to each of 3,000
-// streams takes a small node 300 ms, which a series of elections would otherwise repeat without a pause.
-const noticeWakesPerThread = 12
+const (
+	// wakeCost estimates the CPU time of a response without results, and wakesPerGrant of them share a grant.
+	wakeCost, wakesPerGrant = 15 * time.Microsecond, 16
+	// wakeTenant is no token's name.
+	wakeTenant = "(notices)"
+	// manyStreamsPerThread is the number of clients that can connect again within a fraction of a second.
+	manyStreamsPerThread = 200
+)
 
 // heartbeatSweeper finds the append streams that are due for a heartbeat. One timer serves all of them: a timer and
 // ten heartbeats a second for each of 5,000 streams would take several cores.
 type heartbeatSweeper struct {
+	cpu         *cpusched.Scheduler
 	threadCount int
 
 	mutex sync.Mutex
@@ -30,8 +38,10 @@ type heartbeatSweeper struct {
 	cancel   context.CancelFunc
 	// streamCount is the length of silences.
 	streamCount atomic.Int64
-	// isWakeScheduled is true while a call of wakeVersionedStreams is due.
+	// isWakeScheduled is true while a call of wakeVersionedStreams is due or running.
 	isWakeScheduled atomic.Bool
+	// hasNewNotices means that a notice was added since the latest such call began.
+	hasNewNotices atomic.Bool
 }
 
 func (h *heartbeatSweeper) addStream(stream *appendStream) {
@@ -58,7 +68,7 @@ func (h *heartbeatSweeper) removeStream(stream *appendStream) {
 }
 
 func (h *heartbeatSweeper) hasManyStreams() bool {
-	return h.streamCount.Load() > int64(handshakesPerThread*h.threadCount)
+	return h.streamCount.Load() > int64(manyStreamsPerThread*h.threadCount)
 }
 
 func (h *heartbeatSweeper) run(ctx context.Context) {
@@ -67,16 +77,16 @@ func (h *heartbeatSweeper) run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			h.sweepStreams()
+			h.wakeStreams(h.listDueStreams())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// sweepStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
+// listDueStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
 // heartbeat may be waiting behind them. The heartbeat of a revoked token ends its stream.
-func (h *heartbeatSweeper) sweepStreams() {
+func (h *heartbeatSweeper) listDueStreams() (due []*appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for stream, silence := range h.silences {
@@ -86,36 +96,49 @@ func (h *heartbeatSweeper) sweepStreams() {
 			*silence += sweepInterval
 			if *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
 				stream.connection.GetHeldBytes() > 0 || stream.caller.CheckRevocation(stream.service.cluster.Catalog()) != nil {
-				stream.wakeSender()
+				due = append(due, stream)
 			}
 		}
 	}
+	return due
 }
 
 // scheduleNotices makes the streams send their leader notices soon. It does not block.
 func (h *heartbeatSweeper) scheduleNotices() {
+	h.hasNewNotices.Store(true)
 	wasScheduled := h.isWakeScheduled.Swap(true)
 	if !wasScheduled {
 		time.AfterFunc(noticeDelay, h.wakeVersionedStreams)
 	}
 }
 
+// wakeVersionedStreams sends all notices that were added during one pass over the streams in the next one.
 func (h *heartbeatSweeper) wakeVersionedStreams() {
+	h.hasNewNotices.Store(false)
+	h.wakeStreams(h.listVersionedStreams())
+	h.isWakeScheduled.Store(false)
+	if h.hasNewNotices.Load() {
+		h.scheduleNotices()
+	}
+}
+
+func (h *heartbeatSweeper) listVersionedStreams() (streams []*appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isWakeScheduled.Store(false)
-	remainingCount := noticeWakesPerThread * h.threadCount
 	for stream := range h.silences {
-		endIndex := stream.service.notices.endIndex.Load()
-		if !stream.isVersioned || stream.wokenNoticeIndex == endIndex {
-			continue
+		if stream.isVersioned {
+			streams = append(streams, stream)
 		}
-		if remainingCount == 0 {
-			h.scheduleNotices()
-			return
+	}
+	return streams
+}
+
+// wakeStreams causes a response on each of streams, as the CPU has time for them.
+func (h *heartbeatSweeper) wakeStreams(streams []*appendStream) {
+	for group := range slices.Chunk(streams, wakesPerGrant) {
+		h.cpu.Acquire(cpusched.Work{Class: cpusched.Append, Tenant: wakeTenant, Cost: wakeCost * time.Duration(len(group))})
+		for _, stream := range group {
+			stream.wakeSender()
 		}
-		remainingCount--
-		stream.wokenNoticeIndex = endIndex
-		stream.wakeSender()
 	}
 }

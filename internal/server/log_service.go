@@ -13,9 +13,12 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
@@ -38,6 +41,7 @@ type logService struct {
 	tunnelListener *tunnelListener
 
 	clock           nodeClock
+	cpu             *cpusched.Scheduler
 	forwarder       *forward.Forwarder
 	responses       *responseBudget
 	pacer           batchPacer
@@ -69,7 +73,8 @@ func newLogService(
 		tunnelListener:  newTunnelListener(),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
-		heartbeats:      heartbeatSweeper{threadCount: config.ThreadCount},
+		heartbeats:      heartbeatSweeper{cpu: config.CPU, threadCount: config.ThreadCount},
+		cpu:             config.CPU,
 		pacer:           batchPacer{threadCount: config.ThreadCount},
 		clock:           newNodeClock(),
 		responses:       responses,
@@ -208,6 +213,7 @@ func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.
 			Producer:           request.Producer,
 			RecoveryGeneration: request.RecoveryGeneration,
 			SendTime:           sendTime,
+			Origin:             admission.Origin{Token: s.guard.GetCaller(ctx).GetTokenName(), QueueDelay: connlimit.FindCall(ctx).QueueDelay()},
 		})
 		if err == nil {
 			err = result.Err

@@ -29,6 +29,7 @@ import (
 	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -102,6 +103,8 @@ type Config struct {
 	Certificates *security.Certificates
 	// ThreadCount is that of node.Config.
 	ThreadCount int
+	// CPU, unless nil, schedules the work for clients.
+	CPU *cpusched.Scheduler
 	// Network opens the connections of tunnels. The default is socket.OS.
 	Network socket.Network
 	// LeaderNotices is told of the leaderships of the local node.
@@ -135,7 +138,7 @@ func New(config Config) *Server {
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
 		server.guard = security.NewGuard(config.Cluster)
-		transport = credentials.NewTLS(limitHandshakes(config.Certificates.NewGRPCConfig(), config.ThreadCount))
+		transport = credentials.NewTLS(config.Certificates.NewGRPCConfig())
 	}
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
@@ -158,7 +161,8 @@ func New(config Config) *Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.ChainStreamInterceptor(
-			server.calls.limitStreamRequests, server.checkStreamCluster, server.guard.InterceptStream, server.calls.countStream),
+			server.calls.limitStreamRequests, server.checkStreamCluster, server.guard.InterceptStream, server.calls.countStream,
+			server.scheduleStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
 	server.logs = newLogService(config, server.guard, server.responses, server.stopping, server.stopped)
@@ -242,6 +246,8 @@ func (s *Server) limitListener(
 	limited := connlimit.NewListener(listener, maxConnections, limitBytes, s.config.Logger)
 	limited.AnonymousLimitBytes = budget.AnonymousRequests.ComputeBytes(s.config.MemoryBytes) / clientListenerCount
 	limited.MaxCalls = maxCalls
+	limited.CPU = s.config.CPU
+	limited.HasTLS = s.config.Certificates != nil
 	go limited.RunSweeps(ctx, s.config.Cluster.Catalog)
 	return limited
 }
@@ -279,6 +285,9 @@ func (s *Server) interceptUnaryCall(
 		return nil, err
 	}
 	if err := s.logs.clock.checkSendTimeHeader(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.logs.scheduleCall(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
 	response, err := s.listings.callHandler(ctx, info.FullMethod, request, handler)

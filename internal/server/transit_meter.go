@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 )
 
 // maxTransitCredit is longer than the classifier needs for a verdict.
@@ -20,15 +21,19 @@ type transitMeter struct {
 	credit time.Duration
 }
 
-// recordArrival takes appends that arrived at now after delay, and reports whether they are evidence.
-func (m *transitMeter) recordArrival(now, delay time.Duration) (isEvidence bool) {
+// recordArrival takes appends that arrived at now after delay, and reports whether they are evidence. Those that
+// have waited for queueDelay behind other clients say nothing about the network, nor do the late ones that follow.
+func (m *transitMeter) recordArrival(now, delay, queueDelay time.Duration) (isEvidence bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	elapsed := now - m.arrivalTime
 	m.arrivalTime = now
-	if delay < health.ClientDelayMargin {
+	switch {
+	case queueDelay >= connlimit.LongQueueDelay:
+		m.credit = 0
+	case delay < health.ClientDelayMargin:
 		m.credit = min(m.credit+min(elapsed, health.ClientDelayMargin), maxTransitCredit)
-	} else {
+	default:
 		m.credit = max(m.credit-elapsed, 0)
 	}
 	return m.credit > 0

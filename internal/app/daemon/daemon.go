@@ -24,6 +24,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/kafka"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -51,6 +52,8 @@ type Host struct {
 	ThreadCount      int
 	HeapUsagePercent func() int64
 	IsStarved        func() bool
+	// Cores, unless nil, limits the work for clients to the idle CPU time.
+	Cores cpusched.Cores
 	// Collectors provide the metrics of the process.
 	Collectors []prometheus.Collector
 	// Exit ends the process at once. Abort does so for a node that has not stopped within stopTimeout.
@@ -85,6 +88,7 @@ func Run(ctx context.Context, settings config.Node, output *LogOutput) (err erro
 		ThreadCount:      threadCount,
 		HeapUsagePercent: heapUsage.GetPercent,
 		IsStarved:        goruntime.StartStarvationMeter(ctx),
+		Cores:            goruntime.StartCoreMeter(ctx, threadCount),
 		Collectors: []prometheus.Collector{
 			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		},
@@ -249,7 +253,8 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 ) *server.Server {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(host.Collectors...)
-	metrics.MustRegister(member)
+	cpu := cpusched.New(host.Cores)
+	metrics.MustRegister(member, cpu)
 	adminService := admin.New(member)
 	adminService.Exit = host.Exit
 	adminService.Network, _ = host.Network.(*socket.FaultyNetwork)
@@ -271,6 +276,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 		Network:            host.Network,
 		Outcomes:           adminService.Outcomes,
 		ThreadCount:        host.ThreadCount,
+		CPU:                cpu,
 		LeaderNotices:      notices,
 		Admin:              adminService,
 		Certificates:       certificates,

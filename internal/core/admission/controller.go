@@ -8,6 +8,10 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
+// MaxQueueDelay is the wait for the CPU from which a client's call is refused. A refusal is cheaper than the call, so that
+// wait stops growing there.
+const MaxQueueDelay = 500 * time.Millisecond
+
 const (
 	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.
 	maxAllowedDelay = 1400 * time.Millisecond
@@ -39,9 +43,18 @@ const (
 	logThreshold budget.Threshold = 4
 )
 
+// Origin describes how an append has reached the node.
+type Origin struct {
+	// Token is the name of the sender's token, or "".
+	Token string
+	// QueueDelay is how long the append has waited for the node to read it.
+	QueueDelay time.Duration
+}
+
 // Request is an append that asks for admission.
 type Request struct {
-	Log ids.LogID
+	Origin Origin
+	Log    ids.LogID
 	// Producer is zero if the append has none.
 	Producer  sequencer.Producer
 	SizeBytes int
@@ -74,8 +87,10 @@ type Controller struct {
 	state State
 	// steadyTime is when the state becomes Steady, unless an append is refused before.
 	steadyTime time.Duration
-	estimator  estimator
-	demand     demandTable
+	// lateTime is when an append was last refused for its Origin.QueueDelay, or 0.
+	lateTime  time.Duration
+	estimator estimator
+	demand    demandTable
 	// refused keeps the successors of a refused append out, which would commit as sequence gaps.
 	refused  sequencer.RefusalTable[struct{}]
 	pressure Pressure
@@ -131,6 +146,10 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 		return Reservation{}, false
 	}
 	switch {
+	case request.Origin.QueueDelay >= MaxQueueDelay:
+		c.lateTime = now
+		c.refuseRequest(now, request)
+		return Reservation{}, false
 	case int64(c.logBytes[reservation.bucket]) < logThreshold.ComputeLimit(c.limitBytes-c.heldBytes):
 		if c.state == Probing && now >= c.probe.sampleTime {
 			reservation.isProbeSample = true
@@ -138,8 +157,7 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 		}
 	case c.isQuiet(reservation):
 	default:
-		c.steadyTime = now + stateTimeout + backoffDelayCount*min(c.estimator.delay, maxAllowedDelay)
-		c.refused.Add(now, &request.Producer, struct{}{})
+		c.refuseRequest(now, request)
 		return Reservation{}, false
 	}
 	c.refused.Remove(&request.Producer)
@@ -147,6 +165,11 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	c.heldBytes += int64(reservation.sizeBytes)
 	c.logBytes[reservation.bucket] += reservation.sizeBytes
 	return reservation, true
+}
+
+func (c *Controller) refuseRequest(now time.Duration, request *Request) {
+	c.steadyTime = now + stateTimeout + backoffDelayCount*min(c.estimator.delay, maxAllowedDelay)
+	c.refused.Add(now, &request.Producer, struct{}{})
 }
 
 // isQuiet reports whether reservation and those of the same or a lower rank hold at most half of the admitted bytes, or
@@ -256,7 +279,7 @@ func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 		return Probing
 	case c.state == Probing && !c.probe.isFinished(now):
 		return Probing
-	case c.state.IsOverloaded() || c.hasQueue():
+	case c.state.IsOverloaded() || c.hasQueue() || (c.lateTime > 0 && now-c.lateTime < stateTimeout):
 		return Overloaded
 	default:
 		return Steady

@@ -40,6 +40,7 @@ type Append struct {
 	SendTime time.Time
 	// RequestID is returned in the result.
 	RequestID uint64
+	Origin    admission.Origin
 }
 
 // AppendResult is the answer to one Append.
@@ -101,7 +102,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
 		offers = append(offers, admission.Request{
-			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(),
+			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(), Origin: request.Origin,
 		})
 	}
 	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize),

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"context"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -21,6 +22,8 @@ type Call struct {
 	cancel     context.CancelCauseFunc
 	// excessBytes is 0 or excessCallBytes.
 	excessBytes int64
+	// queueDelay is that of the connection when the call began.
+	queueDelay time.Duration
 
 	// The mutex of connection guards these fields.
 	hasEnded bool
@@ -48,7 +51,8 @@ func FindCall(ctx context.Context) *Call {
 // read last, and it ends with that stream. On any other, the caller calls End.
 func (c *Connection) BeginCall(ctx context.Context) (context.Context, *Call) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	call := &Call{connection: c, cancel: cancel}
+	call := &Call{connection: c, cancel: cancel, queueDelay: c.QueueDelay()}
+	c.ChargeCall()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.Framing == nil {
@@ -131,11 +135,27 @@ func (call *Call) TakeMessage(sizeBytes int) (takenBytes int) {
 	return takenBytes
 }
 
+// QueueDelay returns the least time for which the call's request has waited for the CPU. call may be nil.
+func (call *Call) QueueDelay() time.Duration {
+	if call == nil {
+		return 0
+	}
+	return call.queueDelay
+}
+
+// RecordAppend is that of the call's connection. call may be nil.
+func (call *Call) RecordAppend() {
+	if call != nil {
+		call.connection.RecordAppend()
+	}
+}
+
 // IsExcess reports whether the call began while the listener had more than MaxCalls.
 func (call *Call) IsExcess() bool { return call.excessBytes > 0 }
 
 // BeginStream implements framing.Observer.
 func (c *Connection) BeginStream(streamID uint32) error {
+	c.YieldCPU()
 	c.mutex.Lock()
 	c.lastStreamID = streamID
 	c.mutex.Unlock()

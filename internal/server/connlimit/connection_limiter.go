@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
+	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/socket"
@@ -52,6 +53,9 @@ type Listener struct {
 	AnonymousLimitBytes int64
 	// MaxCalls, unless zero, is the number of calls that need no charge.
 	MaxCalls int64
+	// CPU, unless nil, grants the time to accept and to read the connections. HasTLS means that each has a handshake.
+	CPU      *cpusched.Scheduler
+	HasTLS   bool
 	logger   *slog.Logger
 	warnings rate.Sometimes
 
@@ -98,10 +102,11 @@ func (l *Listener) acceptFrom(source net.Listener) (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		l.CPU.Acquire(cpusched.Work{Class: cpusched.Connect, Tenant: acceptTenant, Cost: acceptCost})
 		connection := l.newConnection(netConn)
 		if l.limitBytes > 0 {
 			connection.Conn = socket.Wrap(netConn)
-			connection.reader = newSocketReader(netConn, connection.computeReadBytes)
+			connection.reader = newSocketReader(connection)
 		}
 		excess := l.addConnection(connection)
 		if excess != nil {
@@ -198,10 +203,11 @@ type Connection struct {
 	released chan struct{}
 	// reader is nil if the limiter does not bound the bytes.
 	reader *socketReader
+	cpu    cpuAccount
 	// bufferedBytes is the charge for the buffer of reader. Both fields belong to the goroutine that reads.
 	bufferedBytes, uncheckedBytes int
 	hasLease                      atomic.Bool
-	// hasPaused is set by pauseReading, and cleared by TakePauseFlag.
+	// hasPaused is set by pauseReading and by a long wait for the CPU, and cleared by TakePauseFlag.
 	hasPaused atomic.Bool
 	// FollowsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
 	FollowsRedirects atomic.Bool
@@ -261,7 +267,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 // readSocket charges only its own buffer. The layer that keeps the bytes charges them again.
 func (c *Connection) readSocket(buffer []byte) (int, error) {
 	if c.reader == nil {
-		return c.Conn.Read(buffer)
+		return c.readThenWait(buffer)
 	}
 	for c.waitingStreamCount.Load() > 0 {
 		c.pauseReading()

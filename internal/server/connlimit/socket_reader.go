@@ -2,8 +2,6 @@ package connlimit
 
 import (
 	"errors"
-	"io"
-	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,11 +20,9 @@ const (
 // socketReader is a buffered reader that holds a buffer only while that has unread bytes, so an idle connection
 // holds none. gRPC does the same only for a bare *net.TCPConn, without TLS.
 type socketReader struct {
-	connection net.Conn
+	connection *Connection
 	// socket is nil if connection has no descriptor. The reader then holds a buffer while it waits.
 	socket syscall.RawConn
-	// computeReadBytes returns the size of the next read.
-	computeReadBytes func() int
 	// onReadable is the method value of fillBuffer, which is allocated once.
 	onReadable func(descriptor uintptr) bool
 	buffer     *[]byte
@@ -35,11 +31,14 @@ type socketReader struct {
 	// shouldCoalesce requests one wait of CoalescingDelay, after the next read that empties the socket.
 	shouldCoalesce atomic.Bool
 	isDrained      bool
+	// needsGrant is true from the start, and from each wait for data, until the connection has waited for the CPU.
+	needsGrant bool
+	// backlogBytes is what remains of the bytes that the socket held after an earlier read.
+	backlogBytes int
 }
 
-func newSocketReader(connection net.Conn, computeReadBytes func() int) *socketReader {
-	reader := &socketReader{connection: connection, computeReadBytes: computeReadBytes}
-	reader.socket = socket.FindRawSocket(connection)
+func newSocketReader(connection *Connection) *socketReader {
+	reader := &socketReader{connection: connection, socket: socket.FindRawSocket(connection.Conn), needsGrant: true}
 	reader.onReadable = reader.fillBuffer
 	return reader
 }
@@ -67,19 +66,40 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 // waitForData fills unread, unless it returns an error.
 func (r *socketReader) waitForData() error {
 	if r.socket != nil {
-		if err := r.socket.Read(r.onReadable); err != nil {
-			return err
-		}
-		socket.WaitForReceiveRate(r.connection, len(r.unread))
-		return r.err
+		return r.waitThenRead()
 	}
-	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
-	count, err := io.ReadAtLeast(r.connection, *r.buffer, 1)
+	r.buffer = weirv1.BufferPool.Get(r.connection.computeReadBytes())
+	count, err := r.connection.readThenWait(*r.buffer)
+	if count > 0 {
+		err = nil // The next read returns it again.
+	}
 	r.unread = (*r.buffer)[:count]
 	if err != nil {
 		r.releaseBuffer()
 	}
 	return err
+}
+
+// waitThenRead leaves the data in the socket while it waits for the CPU, so that the wait needs no buffer and the read
+// takes what has arrived meanwhile.
+func (r *socketReader) waitThenRead() error {
+	r.connection.beginRead(r.backlogBytes > 0)
+	for {
+		if err := r.socket.Read(r.onReadable); err != nil {
+			return err
+		}
+		if !r.needsGrant {
+			break
+		}
+		r.connection.cpu.backlogWait = 0
+		if err := r.connection.waitForCPU(); err != nil {
+			return err
+		}
+		r.needsGrant = false
+	}
+	r.connection.chargeRead(len(r.unread))
+	socket.WaitForReceiveRate(r.connection.Conn, len(r.unread))
+	return r.err
 }
 
 func (r *socketReader) releaseBuffer() {
@@ -88,16 +108,26 @@ func (r *socketReader) releaseBuffer() {
 	r.unread = nil
 }
 
-// fillBuffer returns false if the socket has no data yet.
+// fillBuffer returns false if the socket has no data yet. It reads nothing while needsGrant is set.
 func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
-	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
+	if r.needsGrant {
+		return true
+	}
+	r.buffer = weirv1.BufferPool.Get(r.connection.computeReadBytes())
 	count, err := socket.Read(descriptor, *r.buffer)
 	if err == nil {
 		r.unread = (*r.buffer)[:count]
+		switch {
+		case r.backlogBytes > 0:
+			r.backlogBytes -= count
+		case count == len(*r.buffer):
+			r.backlogBytes = socket.CountUnreadBytes(descriptor)
+		}
 		return true
 	}
 	r.releaseBuffer()
 	if errors.Is(err, socket.ErrNotReady) {
+		r.needsGrant = true
 		return false
 	}
 	r.err = err

@@ -33,6 +33,14 @@ func (c Caller) HasRight(right catalog.Right, logName string) bool {
 	return false
 }
 
+// GetTokenName returns "" for a caller without a token.
+func (c Caller) GetTokenName() string {
+	if c.token == nil {
+		return ""
+	}
+	return c.token.Name
+}
+
 // HasRightOnAnyLog reports whether there is a name for which HasRight holds.
 func (c Caller) HasRightOnAnyLog(right catalog.Right) bool {
 	if c.token == nil {

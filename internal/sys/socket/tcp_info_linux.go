@@ -3,6 +3,7 @@ package socket
 import (
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +24,14 @@ func readKernelTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
 		}
 	})
 	return result, found
+}
+
+// CountUnreadBytes returns what a socket has received and nobody has read, or 0 if that is unknown.
+func CountUnreadBytes(descriptor uintptr) int {
+	var count int32
+	// The call cannot block. After a failure, count is still 0.
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&count)))
+	return int(count)
 }
 
 func setKernelUserTimeout(rawSocket syscall.RawConn, timeout time.Duration) {

@@ -1,0 +1,51 @@
+package server
+
+// This file makes the calls that cost more than their connection has paid for wait for the CPU, behind all appends.
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/cpusched"
+)
+
+// callCosts estimates the CPU time of the handlers, by full method name.
+var callCosts = map[string]time.Duration{
+	weirv1.LogService_Read_FullMethodName:      50 * time.Microsecond,
+	weirv1.LogService_LookupKey_FullMethodName: 50 * time.Microsecond,
+	weirv1.LogService_Tail_FullMethodName:      100 * time.Microsecond,
+	weirv1.LogService_Tunnel_FullMethodName:    300 * time.Microsecond,
+}
+
+var errNoCPU = newBusyError("the node had no CPU time for the call within %v", admission.MaxQueueDelay)
+
+// scheduleCall returns once the handler of an authorized call may run, or a BUSY error.
+func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) error {
+	call := connlimit.FindCall(ctx)
+	if fullMethodName == weirv1.LogService_Append_FullMethodName {
+		call.RecordAppend()
+	}
+	cost, isScheduled := callCosts[fullMethodName]
+	if !isScheduled {
+		return nil
+	}
+	maxWait := admission.MaxQueueDelay - call.QueueDelay()
+	work := cpusched.Work{Class: cpusched.Read, Tenant: s.guard.GetCaller(ctx).GetTokenName(), Cost: cost, MaxWait: maxWait}
+	if maxWait <= 0 || s.cpu.Acquire(work) >= maxWait {
+		return errNoCPU
+	}
+	return nil
+}
+
+// scheduleStream is the grpc.StreamServerInterceptor for scheduleCall.
+func (s *Server) scheduleStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	if err := s.logs.scheduleCall(stream.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return next(service, stream)
+}

@@ -1,0 +1,159 @@
+package connlimit
+
+// This file makes a connection wait for the cpusched.Scheduler before it is read. A grant lasts until the socket is empty,
+// or for cpuSlice. The connection pays for it when it asks for the next one, because only then is the cost known.
+
+import (
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/server/cpusched"
+)
+
+// These estimates include the kernel's part and the response, but not the work of the event loop.
+const (
+	acceptCost    = 60 * time.Microsecond
+	handshakeCost = 400 * time.Microsecond
+	readCost      = 15 * time.Microsecond
+	costPerKiB    = time.Microsecond
+	callCost      = 25 * time.Microsecond
+)
+
+const (
+	cpuSlice = 200 * time.Microsecond
+	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
+	maxHandshakeWait = 2500 * time.Millisecond
+	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
+	maxReadStreak = 8
+	// A QueueDelay from LongQueueDelay means that the node is short of CPU time.
+	LongQueueDelay = 20 * time.Millisecond
+)
+
+// These tenants are no token's name and no host.
+const (
+	acceptTenant = "(accept)"
+	// startedTenant lets the handshakes that have begun overtake the others.
+	startedTenant = "(started)"
+	nodeTenant    = "(nodes)"
+)
+
+var errLateHandshake = fmt.Errorf("the node had no CPU time for a handshake within %v", maxHandshakeWait)
+
+// cpuAccount is a connection's use of the CPU.
+type cpuAccount struct {
+	// unpaidCost is the time.Duration that was used since the latest grant.
+	unpaidCost atomic.Int64
+	// readStreak counts the calls since the latest append.
+	readStreak atomic.Int64
+	// queueDelay is the result of QueueDelay.
+	queueDelay atomic.Int64
+
+	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
+	backlogWait time.Duration
+	hasStarted  bool
+}
+
+// RecordAppend notes that the client has sent appends. c may be nil.
+func (c *Connection) RecordAppend() {
+	if c != nil {
+		c.cpu.readStreak.Store(0)
+	}
+}
+
+// ChargeCall charges the connection for receiving and answering one call or request.
+func (c *Connection) ChargeCall() {
+	c.cpu.readStreak.Add(1)
+	c.cpu.unpaidCost.Add(int64(callCost))
+}
+
+// QueueDelay returns the least time for which the bytes that were read last have waited for the CPU. c may be nil.
+func (c *Connection) QueueDelay() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return time.Duration(c.cpu.queueDelay.Load())
+}
+
+// YieldCPU waits for a new grant if the connection has used up its last. Only the goroutine that reads may call it.
+func (c *Connection) YieldCPU() {
+	if time.Duration(c.cpu.unpaidCost.Load()) >= cpuSlice {
+		c.acquireCPU(c.describeWork())
+		c.publishQueueDelay()
+	}
+}
+
+// waitForCPU waits for a grant for bytes that have just arrived. It fails if those begin a handshake that is too late.
+func (c *Connection) waitForCPU() error {
+	work := c.describeWork()
+	if !c.cpu.hasStarted && c.limiter.HasTLS {
+		work.Tenant, _, _ = net.SplitHostPort(c.RemoteAddr().String())
+		work.Cost = handshakeCost
+		work.MaxWait = maxHandshakeWait
+	}
+	c.cpu.hasStarted = true
+	if wait := c.acquireCPU(work); work.MaxWait > 0 && wait >= work.MaxWait {
+		return errLateHandshake
+	}
+	return nil
+}
+
+func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
+	wait = c.limiter.CPU.Acquire(work)
+	c.cpu.backlogWait += wait
+	return wait
+}
+
+// describeWork takes the unpaid cost.
+func (c *Connection) describeWork() cpusched.Work {
+	work := cpusched.Work{Class: cpusched.Append, Cost: max(time.Duration(c.cpu.unpaidCost.Swap(0)), readCost)}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	work.Tenant = c.lastCaller.GetTokenName()
+	switch {
+	case !c.isAdmitted.Load():
+		work.Class, work.Tenant = cpusched.Connect, startedTenant
+	case c.isOfNode:
+		work.Tenant = nodeTenant
+	case c.cpu.readStreak.Load() > maxReadStreak:
+		work.Class = cpusched.Read
+	}
+	return work
+}
+
+// chargeRead follows each read of the socket.
+func (c *Connection) chargeRead(sizeBytes int) {
+	c.cpu.unpaidCost.Add(int64(readCost + costPerKiB*time.Duration(sizeBytes)>>10))
+	c.publishQueueDelay()
+}
+
+// beginRead precedes each read of the socket. hasBacklog means that it will take bytes that were there at the last one.
+func (c *Connection) beginRead(hasBacklog bool) {
+	if !hasBacklog {
+		c.cpu.backlogWait = 0
+	}
+	if time.Duration(c.cpu.unpaidCost.Load()) >= cpuSlice {
+		c.acquireCPU(c.describeWork())
+	}
+}
+
+// readThenWait is for a socket whose readiness only a read can tell.
+func (c *Connection) readThenWait(buffer []byte) (int, error) {
+	c.cpu.backlogWait = 0
+	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		if err := c.waitForCPU(); err != nil {
+			return 0, err
+		}
+		c.chargeRead(count)
+	}
+	return count, err
+}
+
+func (c *Connection) publishQueueDelay() {
+	c.cpu.queueDelay.Store(int64(c.cpu.backlogWait))
+	if c.cpu.backlogWait >= LongQueueDelay {
+		c.hasPaused.Store(true)
+	}
+}

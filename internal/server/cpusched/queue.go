@@ -1,0 +1,106 @@
+package cpusched
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+)
+
+// waiter is a call of Acquire that waits.
+type waiter struct {
+	work        Work
+	enqueueTime time.Duration
+	next        *waiter
+	// granted receives the wait.
+	granted chan time.Duration
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{granted: make(chan time.Duration, 1)} }}
+
+func (w *waiter) waitForGrant() time.Duration {
+	defer waiters.Put(w)
+	return <-w.granted
+}
+
+// tenantQueue lists the waiters of one tenant, oldest first. It is never empty.
+type tenantQueue struct {
+	first, last *waiter
+	// virtualTime grows by the cost of each grant.
+	virtualTime time.Duration
+}
+
+// tenantHeap is a heap.Interface whose first element has the lowest virtualTime.
+type tenantHeap []*tenantQueue
+
+func (h *tenantHeap) Len() int           { return len(*h) }
+func (h *tenantHeap) Less(i, j int) bool { return (*h)[i].virtualTime < (*h)[j].virtualTime }
+func (h *tenantHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *tenantHeap) Push(tenant any)    { *h = append(*h, tenant.(*tenantQueue)) }
+
+func (h *tenantHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// classQueue orders the waiters of one class by start-time fair queuing. The mutex of the Scheduler guards it.
+type classQueue struct {
+	// credit is the time that may be granted. The last grant can leave it negative.
+	credit       time.Duration
+	tenants      map[string]*tenantQueue
+	order        tenantHeap
+	waitingCount int
+	// virtualTime is that of the tenant that got the latest grant.
+	virtualTime time.Duration
+	// grantedTime and waitedTime are totals for the metrics.
+	grantedTime, waitedTime time.Duration
+}
+
+func (q *classQueue) charge(cost time.Duration) {
+	q.credit -= cost
+	q.grantedTime += cost
+}
+
+func (q *classQueue) addWaiter(work Work, now time.Duration) *waiter {
+	added := waiters.Get().(*waiter)
+	added.work, added.enqueueTime, added.next = work, now, nil
+	q.waitingCount++
+	if tenant := q.tenants[work.Tenant]; tenant != nil {
+		tenant.last.next, tenant.last = added, added
+		return added
+	}
+	if q.tenants == nil {
+		q.tenants = make(map[string]*tenantQueue)
+	}
+	// Its first work counts in advance, because a tenant without a waiter leaves no record of what it has used.
+	tenant := &tenantQueue{first: added, last: added, virtualTime: q.virtualTime + work.Cost}
+	q.tenants[work.Tenant] = tenant
+	heap.Push(&q.order, tenant)
+	return added
+}
+
+// grantWaiters spends the credit.
+func (q *classQueue) grantWaiters(now time.Duration) {
+	for q.waitingCount > 0 && q.credit > 0 {
+		tenant := q.order[0]
+		granted := tenant.first
+		wait := max(now-granted.enqueueTime, 0)
+		cost := granted.work.Cost
+		if granted.work.MaxWait > 0 && wait >= granted.work.MaxWait {
+			cost = expiredCost
+		}
+		q.charge(cost)
+		q.waitingCount--
+		q.waitedTime += wait
+		q.virtualTime = tenant.virtualTime
+		tenant.virtualTime += cost
+		tenant.first = granted.next
+		if tenant.first == nil {
+			delete(q.tenants, granted.work.Tenant)
+			heap.Pop(&q.order)
+		} else {
+			heap.Fix(&q.order, 0)
+		}
+		granted.granted <- wait
+	}
+}

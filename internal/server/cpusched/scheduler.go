@@ -1,0 +1,161 @@
+package cpusched
+
+import (
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/sys/timer"
+)
+
+// Class is a kind of client work.
+type Class uint8
+
+// The classes.
+const (
+	// Append is for the connections of publishers and of other nodes.
+	Append Class = iota
+	// Read is for all other calls, for leader notices and for idle heartbeats.
+	Read
+	// Connect is for a connection until its first authenticated call.
+	Connect
+	classCount
+)
+
+// String returns the label of the class in metrics.
+func (c Class) String() string { return [classCount]string{"append", "read", "connect"}[c] }
+
+// weights divide the granted time among the classes that compete for it.
+var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3}
+
+const (
+	weightSum = 16
+	// quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
+	quantum = 800 * time.Microsecond
+	// pollInterval is the time between two checks for an idle core while work waits. It is below quantum, because costs are
+	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
+	pollInterval = 250 * time.Microsecond
+	// guaranteedDivisor is the inverse of the share of the cores that is granted even if none is idle.
+	guaranteedDivisor = 4
+	// expiredCost replaces the cost of work that has exceeded its Work.MaxWait.
+	expiredCost = 10 * time.Microsecond
+)
+
+// Cores describes the cores that the process can use.
+type Cores interface {
+	// CountAll returns at least 1. It is cheap.
+	CountAll() int
+	// CountIdle returns the cores that no goroutine but the caller uses or waits for.
+	CountIdle() int
+}
+
+// Work is a request for CPU time.
+type Work struct {
+	Class Class
+	// Tenant names those who share one part of the time of Class.
+	Tenant string
+	// Cost is an estimate of the CPU time.
+	Cost time.Duration
+	// MaxWait, unless zero, is the wait from which the caller refuses the work.
+	MaxWait time.Duration
+}
+
+// Scheduler is safe for concurrent use. A nil Scheduler grants everything at once.
+type Scheduler struct {
+	cores     Cores
+	startTime time.Time
+
+	mutex   sync.Mutex
+	classes [classCount]classQueue
+	// accrualTime is when the classes last got their guaranteed share.
+	accrualTime time.Duration
+	// isPolling is true while pollUntilEmpty runs, which it does whenever work waits.
+	isPolling bool
+}
+
+// New returns a scheduler for cores, or nil if that is nil.
+func New(cores Cores) *Scheduler {
+	if cores == nil {
+		return nil
+	}
+	return &Scheduler{cores: cores, startTime: time.Now()}
+}
+
+// Acquire returns once work may run, with the time that it has waited. The caller must hold no lock. The wait cannot be
+// cancelled: it is short for expired work, and otherwise bounded by the guaranteed share.
+func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
+	if s == nil {
+		return 0
+	}
+	now := time.Since(s.startTime)
+	class := &s.classes[work.Class]
+	s.mutex.Lock()
+	if class.credit <= 0 {
+		s.accrueGuaranteedShare(now)
+	}
+	if class.credit <= 0 && !s.isPolling {
+		class.credit += quantum * time.Duration(s.cores.CountIdle())
+	}
+	if class.credit > 0 && class.waitingCount == 0 {
+		class.charge(work.Cost)
+		s.mutex.Unlock()
+		return 0
+	}
+	queued := class.addWaiter(work, now)
+	if !s.isPolling {
+		s.isPolling = true
+		go s.pollUntilEmpty()
+	}
+	s.mutex.Unlock()
+	return queued.waitForGrant()
+}
+
+// accrueGuaranteedShare requires s.mutex. A class saves up at most one quantum per core.
+func (s *Scheduler) accrueGuaranteedShare(now time.Duration) {
+	if now <= s.accrualTime {
+		return
+	}
+	coreCount := time.Duration(s.cores.CountAll())
+	share := min(now-s.accrualTime, time.Second) * coreCount / guaranteedDivisor
+	s.accrualTime = now
+	for index := range s.classes {
+		class := &s.classes[index]
+		class.credit = max(class.credit, min(class.credit+share*weights[index]/weightSum, quantum*coreCount))
+	}
+}
+
+func (s *Scheduler) pollUntilEmpty() {
+	for hasWaiters := true; hasWaiters; hasWaiters = s.grantWork() {
+		timer.Sleep(pollInterval)
+	}
+}
+
+// grantWork divides the time of the idle cores among the classes that wait.
+func (s *Scheduler) grantWork() (hasWaiters bool) {
+	idleTime := quantum * time.Duration(s.cores.CountIdle())
+	now := time.Since(s.startTime)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accrueGuaranteedShare(now)
+	for {
+		var waitingWeight time.Duration
+		for index := range s.classes {
+			class := &s.classes[index]
+			class.grantWaiters(now)
+			if class.waitingCount > 0 {
+				waitingWeight += weights[index]
+			}
+		}
+		s.isPolling = waitingWeight > 0
+		if !s.isPolling || idleTime <= 0 {
+			return s.isPolling
+		}
+		// Small portions leave the time that one class does not need to the others.
+		const portion = quantum / 4
+		idleTime -= portion
+		for index := range s.classes {
+			if class := &s.classes[index]; class.waitingCount > 0 {
+				class.credit += portion * weights[index] / waitingWeight
+			}
+		}
+	}
+}

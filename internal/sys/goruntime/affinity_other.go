@@ -1,0 +1,7 @@
+//go:build !linux
+
+package goruntime
+
+import "runtime"
+
+func countAllowedCores() int { return runtime.NumCPU() }
