@@ -160,11 +160,11 @@ type Health struct {
 	SuspectedNodes []ids.NodeID
 }
 
-// Health returns the node's current health.
+// Health returns the node's current health. It takes about a millisecond of the event loop, so no client's call may use it.
 func (n *Node) Health() Health {
 	measured := n.measureHealth()
 	verdict := n.getHealth(n.config.NodeID)
-	summary := Health{
+	return Health{
 		FsyncDelay:        measured.FsyncDelay,
 		RoundTrip:         max(verdict.RoundTrip, verdict.ClientDelay),
 		Cause:             verdict.Cause,
@@ -176,12 +176,17 @@ func (n *Node) Health() Health {
 		DiskFreeBytes:     uint64(measured.DiskFreeBytes),
 		WALBytes:          uint64(n.wal.SizeBytes()),
 		EntryCacheBytes:   uint64(n.ComputeCacheBytes()),
+		SuspectedNodes:    n.ListSuspectedNodes(),
 	}
+}
+
+// ListSuspectedNodes returns the suspected peers in ascending order. It does not block.
+func (n *Node) ListSuspectedNodes() (suspected []ids.NodeID) {
 	for peer, status := range n.monitor.Load().Peers() {
 		if status.IsSuspected() {
-			summary.SuspectedNodes = append(summary.SuspectedNodes, peer)
+			suspected = append(suspected, peer)
 		}
 	}
-	slices.Sort(summary.SuspectedNodes)
-	return summary
+	slices.Sort(suspected)
+	return suspected
 }

@@ -18,7 +18,7 @@ const MaxTunnelHops = 4
 // clients of a failed node add no load to the catalog's leader.
 func (c *Cluster) FindTunnelHop(target ids.NodeID) ids.NodeID {
 	local := c.Node()
-	if local == nil || slices.Contains(local.Health().SuspectedNodes, target) {
+	if local == nil || slices.Contains(local.ListSuspectedNodes(), target) {
 		return 0
 	}
 	if c.isConnected(target) {

@@ -33,7 +33,7 @@ type leaderSearch struct {
 
 // isIsolated reports whether localNode suspects half of the cluster.
 func (s *Server) isIsolated(localNode *node.Node) bool {
-	return 2*len(localNode.Health().SuspectedNodes) >= s.config.Cluster.Catalog().CountStayingNodes()
+	return 2*len(localNode.ListSuspectedNodes()) >= s.config.Cluster.Catalog().CountStayingNodes()
 }
 
 // checkBootstrap fails for KafkaJS's version of ApiVersions if the node is isolated and none of its replicas knows a
@@ -102,7 +102,7 @@ func (s *Server) redirectBootstrap(sender *call, request *kmsg.MetadataRequest, 
 		!slices.ContainsFunc(response.Topics, lacksAnyLeader) || !s.isIsolated(sender.node) {
 		return false
 	}
-	suspected := sender.node.Health().SuspectedNodes
+	suspected := sender.node.ListSuspectedNodes()
 	brokers := slices.DeleteFunc(slices.Clone(response.Brokers), func(broker kmsg.MetadataResponseBroker) bool {
 		return !slices.Contains(suspected, ids.NodeID(broker.NodeID))
 	})

@@ -53,7 +53,7 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 			partitions[index] = listPartitions(state, *topic.Topic)
 		}
 	}
-	suspected := sender.node.Health().SuspectedNodes
+	suspected := sender.node.ListSuspectedNodes()
 	leaders := s.config.Cluster.FindLeaders(ctx, sender.node, slices.Concat(partitions...), suspected)
 	offline := listOfflineNodes(suspected, state, leaders)
 	for topicIndex, logs := range partitions {
