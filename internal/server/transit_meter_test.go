@@ -14,7 +14,7 @@ func TestLatenessIsEvidenceOnlyAfterATimelyPeriod(t *testing.T) {
 		const interval = 10 * time.Millisecond
 		for range duration / interval {
 			now += interval
-			isEvidence = meter.recordArrival(now, delay)
+			isEvidence = meter.recordArrival(now, delay, 0)
 		}
 		return isEvidence
 	}

@@ -9,7 +9,7 @@ import (
 
 // Below the default memory limit, a read is smaller than readBufferBytes although more requests wait.
 func TestCoalescingWaitsOnlyForAnEmptySocket(t *testing.T) {
-	const readBytes, fullReadCount = 2 << 10, 8
+	const readBytes, fullReadCount = freeAnonymousBytes, 8
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -22,7 +22,7 @@ func TestCoalescingWaitsOnlyForAnEmptySocket(t *testing.T) {
 	_, err = sender.Write(make([]byte, fullReadCount*readBytes))
 	require.NoError(t, err)
 
-	reader := newSocketReader(receiver, func() int { return readBytes })
+	reader := newSocketReader(NewListener(nil, 1, 1<<20, nil).newConnection(receiver))
 	reader.shouldCoalesce.Store(true)
 	for range fullReadCount {
 		require.True(t, reader.shouldCoalesce.Load(), "the reader waited although the socket had data")
