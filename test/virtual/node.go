@@ -37,6 +37,8 @@ type Node struct {
 	// Settings, ThreadCount and Disk are read by Start. Change them only while the node is not running.
 	Settings    config.Node
 	ThreadCount int
+	// HasLimitedCPU gives the next process one core for the work of its clients, which otherwise takes no time.
+	HasLimitedCPU bool
 	Disk        *disk.Disk
 	// Admin and Logs call this node from OperatorHost.
 	Admin weirv1.AdminServiceClient
@@ -129,6 +131,9 @@ func (n *Node) startProcess(settings config.Node) {
 		LookupHost: n.cluster.Network.LookupHost,
 		Exit:       func() { n.handleExit(p, nil) },
 		Abort:      func() { n.handleExit(p, errStopTimeout) },
+	}
+	if n.HasLimitedCPU {
+		host.Cores = new(modelledCore)
 	}
 	logger := slog.New(processHandler{Handler: n.logger.Handler(), ended: p.ended})
 	n.goroutines.Go(func() { n.handleExit(p, daemon.RunOnHost(ctx, host, settings, logger)) })

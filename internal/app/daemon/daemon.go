@@ -80,11 +80,14 @@ func Run(ctx context.Context, settings config.Node, output *LogOutput) (err erro
 	descriptors.GrowTable()
 	threadCount := goruntime.StartThreadGovernor(ctx)
 	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
+	network := socket.NewResolvingNetwork(socket.OS, net.DefaultResolver.LookupHost)
+	// The node calls itself by that name, also during a DNS outage.
+	go func() { _, _ = network.LookupHost(ctx, settings.AdvertiseHost) }()
 	return RunOnHost(ctx, Host{
 		FS:               vfs.WithDescriptorRetry(vfs.OS, logger),
 		Descriptors:      descriptors,
-		Network:          socket.OS,
-		LookupHost:       net.DefaultResolver.LookupHost,
+		Network:          network,
+		LookupHost:       network.LookupHost,
 		ThreadCount:      threadCount,
 		HeapUsagePercent: heapUsage.GetPercent,
 		IsStarved:        goruntime.StartStarvationMeter(ctx),
@@ -262,7 +265,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 	if certificates != nil {
 		adminService.RequireTokens = true
 		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "weir_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's TLS certificate expires.",
+			Name: "weir_certificate_expiry_timestamp_seconds", Help: "Unix time at which the TLS certificate of the node, or its CA, expires.",
 		}, func() float64 { return float64(certificates.Expiry().Unix()) }))
 	}
 	clientServer := server.New(server.Config{

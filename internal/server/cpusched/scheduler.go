@@ -27,11 +27,12 @@ func (c Class) String() string { return [classCount]string{"append", "read", "co
 // weights divide the granted time among the classes that compete for it.
 var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3}
 
+// Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
+const Quantum = 800 * time.Microsecond
+
 const (
 	weightSum = 16
-	// quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
-	quantum = 800 * time.Microsecond
-	// pollInterval is the time between two checks for an idle core while work waits. It is below quantum, because costs are
+	// pollInterval is the time between two checks for an idle core while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
 	// guaranteedDivisor is the inverse of the share of the cores that is granted even if none is idle.
@@ -93,7 +94,7 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 		s.accrueGuaranteedShare(now)
 	}
 	if class.credit <= 0 && !s.isPolling {
-		class.credit += quantum * time.Duration(s.cores.CountIdle())
+		class.credit += Quantum * time.Duration(s.cores.CountIdle())
 	}
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
@@ -109,7 +110,7 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	return queued.waitForGrant()
 }
 
-// accrueGuaranteedShare requires s.mutex. A class saves up at most one quantum per core.
+// accrueGuaranteedShare requires s.mutex. A class saves up at most one Quantum per core.
 func (s *Scheduler) accrueGuaranteedShare(now time.Duration) {
 	if now <= s.accrualTime {
 		return
@@ -119,7 +120,7 @@ func (s *Scheduler) accrueGuaranteedShare(now time.Duration) {
 	s.accrualTime = now
 	for index := range s.classes {
 		class := &s.classes[index]
-		class.credit = max(class.credit, min(class.credit+share*weights[index]/weightSum, quantum*coreCount))
+		class.credit = max(class.credit, min(class.credit+share*weights[index]/weightSum, Quantum*coreCount))
 	}
 }
 
@@ -131,7 +132,7 @@ func (s *Scheduler) pollUntilEmpty() {
 
 // grantWork divides the time of the idle cores among the classes that wait.
 func (s *Scheduler) grantWork() (hasWaiters bool) {
-	idleTime := quantum * time.Duration(s.cores.CountIdle())
+	idleTime := Quantum * time.Duration(s.cores.CountIdle())
 	now := time.Since(s.startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -150,7 +151,7 @@ func (s *Scheduler) grantWork() (hasWaiters bool) {
 			return s.isPolling
 		}
 		// Small portions leave the time that one class does not need to the others.
-		const portion = quantum / 4
+		const portion = Quantum / 4
 		idleTime -= portion
 		for index := range s.classes {
 			if class := &s.classes[index]; class.waitingCount > 0 {

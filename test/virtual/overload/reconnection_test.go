@@ -10,17 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-// A node with one thread accepts 200 TLS handshakes per second, so 600 publishers are like 2,400 with four threads.
 func TestPublishersThatStartTogetherMissNoAppend(t *testing.T) {
 	const publisherCount = 600
 	virtual.Run(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
 		for _, node := range c.Nodes {
 			node.Stop()
 			node.ThreadCount = 1
+			node.HasLimitedCPU = true
 			node.Start()
 		}
 		c.WaitUntilHealthy()
@@ -36,7 +35,6 @@ func TestPublishersThatStartTogetherMissNoAppend(t *testing.T) {
 			})
 		}
 		publishers.Wait()
-		require.Less(t, missedCount.Load(), int64(publisherCount))
-		knownbug.ExpectFailure(t, "journal-19", func(t require.TestingT) { require.Zero(t, missedCount.Load()) })
+		require.Zero(t, missedCount.Load())
 	})
 }
