@@ -39,7 +39,7 @@ type Node struct {
 	ThreadCount int
 	// HasLimitedCPU gives the next process one core for the work of its clients, which otherwise takes no time.
 	HasLimitedCPU bool
-	Disk        *disk.Disk
+	Disk          *disk.Disk
 	// Admin and Logs call this node from OperatorHost.
 	Admin weirv1.AdminServiceClient
 	Logs  weirv1.LogServiceClient
