@@ -774,8 +774,10 @@ type NodeStatus struct {
 	// The appends that the node's leaders acknowledged in the last 5 s, and the records that those stored.
 	AppendsPerSecond float64 `protobuf:"fixed64,40,opt,name=appends_per_second,json=appendsPerSecond,proto3" json:"appends_per_second,omitempty"`
 	RecordsPerSecond float64 `protobuf:"fixed64,41,opt,name=records_per_second,json=recordsPerSecond,proto3" json:"records_per_second,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For how long and why the controller on the node has been unable to change the catalog. Empty otherwise.
+	ControllerFailure string `protobuf:"bytes,45,opt,name=controller_failure,json=controllerFailure,proto3" json:"controller_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -988,6 +990,13 @@ func (x *NodeStatus) GetRecordsPerSecond() float64 {
 		return x.RecordsPerSecond
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetControllerFailure() string {
+	if x != nil {
+		return x.ControllerFailure
+	}
+	return ""
 }
 
 // Problem is one finding of GetStatus.
@@ -4506,7 +4515,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x9a\b\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xc9\b\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -4535,7 +4544,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMs\x12)\n" +
 	"\x10archives_pending\x18  \x01(\bR\x0farchivesPending\x12,\n" +
 	"\x12appends_per_second\x18( \x01(\x01R\x10appendsPerSecond\x12,\n" +
-	"\x12records_per_second\x18) \x01(\x01R\x10recordsPerSecondB\x18\n" +
+	"\x12records_per_second\x18) \x01(\x01R\x10recordsPerSecond\x12-\n" +
+	"\x12controller_failure\x18- \x01(\tR\x11controllerFailureB\x18\n" +
 	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +

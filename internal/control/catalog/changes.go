@@ -29,13 +29,21 @@ func (s *State) ApplyChanges(data []byte) (*State, error) {
 
 // ApplyEncoded is Apply for the results of Delta.Encode.
 func (s *State) ApplyEncoded(encoded [][]byte) (*State, error) {
-	deltas := make([]*Delta, len(encoded))
+	deltas, err := DecodeDeltas(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return s.Apply(deltas...), nil
+}
+
+// DecodeDeltas calls DecodeDelta for each of encoded.
+func DecodeDeltas(encoded [][]byte) (deltas []*Delta, err error) {
+	deltas = make([]*Delta, len(encoded))
 	for index, data := range encoded {
-		var err error
 		deltas[index], err = DecodeDelta(data)
 		if err != nil {
 			return nil, err
 		}
 	}
-	return s.Apply(deltas...), nil
+	return deltas, nil
 }

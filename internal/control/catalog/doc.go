@@ -3,7 +3,8 @@
 // The package is pure. A State is immutable and may be shared between goroutines. It changes only by
 // applying a Delta, which yields a new State whose Version is one higher. Deltas are the records of the
 // log ids.CatalogLog, and the delta at offset N turns version N into version N+1, so a conditional
-// append at the expected offset is a compare-and-swap on the whole catalog.
+// append at the expected offset is a compare-and-swap on the whole catalog. Only the catalog's leader does that: it
+// moves a delta from the version on which it was built to the newest, unless State.Rebase finds a conflict.
 //
 // Invariants:
 //   - Node IDs, log IDs and a log's replica generations only increase and are never reused. An old State

@@ -248,3 +248,6 @@ type Token struct {
 	Hash   string
 	Grants []Grant
 }
+
+// IsClusterAdmin reports whether the token has the admin right without a prefix.
+func (t *Token) IsClusterAdmin() bool { return slices.Contains(t.Grants, Grant{Right: RightAdmin}) }

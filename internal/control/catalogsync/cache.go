@@ -140,6 +140,18 @@ func (c *Cache) GetChanges(base catalog.Position) *clusterv1.FetchCatalogRespons
 	return &clusterv1.FetchCatalogResponse{State: current.Encode()}
 }
 
+// ListDeltasSince returns the newest catalog, and the deltas that lead to it from base. Those are nil if the cache
+// lacks any of them.
+func (c *Cache) ListDeltasSince(base catalog.Position) (*catalog.State, []*catalog.Delta, error) {
+	state := c.State()
+	encoded := c.listDeltas(base, state.Position())
+	if encoded == nil && state.Position() != base {
+		return state, nil, nil
+	}
+	deltas, err := catalog.DecodeDeltas(encoded)
+	return state, deltas, err
+}
+
 // listDeltas returns the encoded deltas that lead from base to a later target, or nil if the cache lacks any of them.
 func (c *Cache) listDeltas(base, target catalog.Position) [][]byte {
 	c.mutex.Lock()

@@ -80,11 +80,18 @@ func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clust
 	return c.config.Cache.ApplyChanges(base, changes)
 }
 
-// UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that
-// includes it. build runs again whenever another change comes first. An empty delta is not committed.
+// UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that includes it.
+// build runs again whenever a conflicting change comes first; see catalog.State.Rebase. An empty delta is not committed.
 // After ErrUnavailable the delta may or may not have been committed.
 func (c *Client) UpdateCatalog(
 	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
+	return c.UpdateCatalogAs(ctx, "", build)
+}
+
+// UpdateCatalogAs is UpdateCatalog for which the revocation of the token with tokenHash is a conflict too.
+func (c *Client) UpdateCatalogAs(
+	ctx context.Context, tokenHash string, build func(*catalog.State) (catalog.Delta, error),
 ) (*catalog.State, error) {
 	if err := acquireSlot(ctx, c.updateSlot); err != nil {
 		return nil, err
@@ -99,31 +106,43 @@ func (c *Client) UpdateCatalog(
 		if err != nil || delta.IsEmpty() {
 			return state, err
 		}
-		if committed, err := c.ProposeDelta(ctx, state.Position(), delta); err != nil || committed {
+		if committed, err := c.proposeDelta(ctx, state, tokenHash, delta); err != nil || committed {
 			return c.config.Cache.State(), err
 		}
 	}
 }
 
-// ProposeDelta commits delta on base, or reports that another delta was first.
-func (c *Client) ProposeDelta(
-	ctx context.Context, base catalog.Position, delta catalog.Delta,
+// proposeDelta commits delta, which was built on state, or reports a conflict.
+func (c *Client) proposeDelta(
+	ctx context.Context, state *catalog.State, tokenHash string, delta catalog.Delta,
 ) (committed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
 	defer cancel()
 	delta.Nonce = ids.GenerateHexID(8)
-	encoded := delta.Encode()
-	err = c.callCatalogLeader(ctx, AttemptTimeout, func(ctx context.Context, client NodeClient) error {
-		response, err := client.ProposeDelta(ctx, &clusterv1.ProposeDeltaRequest{
+	base, encoded := state.Position(), delta.Encode()
+	var response *clusterv1.ProposeDeltaResponse
+	mayBeCommitted := false
+	err = c.callCatalogLeader(ctx, AttemptTimeout, func(ctx context.Context, client NodeClient) (err error) {
+		request := &clusterv1.ProposeDeltaRequest{
 			Recipient: client.NewRecipient(base.HistoryID), ExpectedVersion: base.Version, Delta: encoded,
-		})
-		committed = response.GetCommitted()
+		}
+		// An older leader would not find an earlier attempt that was committed on a later version.
+		if state.ClusterVersion() >= ids.ClusterVersion4 {
+			request.Condition = &clusterv1.DeltaCondition{
+				NextLogId: uint64(state.NextLogID), TokenHash: tokenHash, IsRetry: mayBeCommitted,
+			}
+		}
+		response, err = client.ProposeDelta(ctx, request)
+		mayBeCommitted = true
 		return err
 	})
-	if !committed {
+	if !response.GetCommitted() {
 		return false, err
 	}
-	return true, c.config.Cache.ApplyDeltas(base, [][]byte{encoded})
+	if response.Changes == nil {
+		return true, c.config.Cache.ApplyDeltas(base, [][]byte{encoded})
+	}
+	return true, c.config.Cache.ApplyChanges(base, response.Changes)
 }
 
 // callCatalogLeader repeats an idempotent call on likely leaders of the catalog until it succeeds or ctx ends.

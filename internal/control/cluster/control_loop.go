@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
@@ -32,6 +34,8 @@ type activeController struct {
 	returnProbe
 	startTime time.Time
 	historyID uint64
+	// logFailure limits the messages about commits that fail.
+	logFailure rate.Sometimes
 }
 
 // runController runs controller rounds whenever this node leads the catalog.
@@ -44,6 +48,7 @@ func (s *session) runController(ctx context.Context) error {
 		switch {
 		case err != nil:
 			active = nil
+			s.controllerFailure.Store(nil)
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
 				interval = movingRoundInterval
 			}
@@ -71,6 +76,7 @@ func (s *session) runController(ctx context.Context) error {
 func (s *session) startController(ctx context.Context, state *catalog.State) *activeController {
 	active := &activeController{
 		Controller: controller.New(s.config.RepairAfter), startTime: time.Now(), historyID: state.HistoryID(),
+		logFailure: rate.Sometimes{Interval: failureLogInterval},
 	}
 	active.Yield = func() { active.yield(ctx) }
 	if len(state.NodeIDs()) <= relayFanout {
@@ -95,7 +101,7 @@ func (s *session) runRound(ctx context.Context, active *activeController, state 
 	var plan controller.Plan
 	s.runPlanning(active, func() { plan = active.PlanRound(time.Since(active.startTime), state, reports) })
 	s.metrics.roundCount.Inc()
-	s.commitDelta(ctx, state, plan.Delta)
+	s.commitPlan(ctx, active, state, plan.Delta)
 	s.requestTransfers(ctx, active, state, plan.Transfers)
 	switch {
 	case plan.Moving:
@@ -140,23 +146,6 @@ func (s *session) fetchReports(
 	return s.runBatches(ctx, divideCalls(state, calls, active.IsUnreachable), interval)
 }
 
-// commitDelta does not retry: whatever fails is planned again in the next round.
-func (s *session) commitDelta(ctx context.Context, state *catalog.State, rest catalog.Delta) {
-	for version := state.Version; !rest.IsEmpty(); version++ {
-		delta := rest
-		count := min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
-		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
-		committed, err := s.ProposeDelta(ctx, catalog.Position{HistoryID: state.HistoryID(), Version: version}, delta)
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("the controller cannot update the catalog", "error", err)
-		}
-		if !committed {
-			break
-		}
-		s.logPlan(state, &delta)
-	}
-}
-
 func (s *session) requestTransfers(
 	ctx context.Context, active *activeController, state *catalog.State,
 	transfersByLeader map[ids.NodeID][]*clusterv1.LeaderTransfer,
@@ -171,24 +160,5 @@ func (s *session) requestTransfers(
 		if response != nil {
 			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(transfersByLeader[leader]))
 		}
-	}
-}
-
-func (s *session) logPlan(state *catalog.State, delta *catalog.Delta) {
-	startedCount := 0
-	for _, log := range delta.PutLogs {
-		if log.Moving {
-			startedCount++
-		}
-	}
-	if len(delta.PutLogs) > 0 {
-		s.logger.Info("moving replicas", "started_count", startedCount, "finished_count",
-			len(delta.PutLogs)-startedCount)
-	}
-	if delta.ClusterVersion != 0 {
-		s.logger.Info("raised the cluster version", "cluster_version", delta.ClusterVersion)
-	}
-	for _, id := range delta.DeleteNodes {
-		s.logger.Info("removed a node from the catalog", "name", state.NodeName(id), "node_id", id)
 	}
 }

@@ -9,6 +9,7 @@ import (
 type metrics struct {
 	registry                                                   *prometheus.Registry
 	catalogSentBytes, reportBytes, roundCount, planningSeconds prometheus.Counter
+	conflictCount, commitFailureCount                          prometheus.Counter
 	peerCount                                                  prometheus.Gauge
 }
 
@@ -38,6 +39,10 @@ func newMetrics(c *Cluster) *metrics {
 		reportBytes: newCounter("weir_controller_report_bytes_total",
 			"Bytes of reports that the controller on the node received."),
 		roundCount: newCounter("weir_controller_rounds_total", "Rounds of the controller on the node."),
+		conflictCount: newCounter("weir_controller_conflicts_total",
+			"Planned changes that the controller on the node dropped, because their log or node had changed."),
+		commitFailureCount: newCounter("weir_controller_commit_failures_total",
+			"Rounds in which the controller on the node could not commit its plan."),
 		planningSeconds: newCounter("weir_controller_planning_seconds_total",
 			"Time that the controller on the node spent on planning."),
 		peerCount: factory.NewGauge(prometheus.GaugeOpts{

@@ -186,15 +186,21 @@ func (v *service) ProposeDelta(
 		return nil, err
 	}
 	// A committed delta that cannot be decoded would stop the catalog for good.
-	if _, err := catalog.DecodeDelta(request.Delta); err != nil {
+	delta, err := catalog.DecodeDelta(request.Delta)
+	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	base := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.ExpectedVersion}
-	committed, err := s.appendDelta(ctx, base, request.Delta)
-	if err != nil {
-		return nil, convertLeaderError(err)
+	response := &clusterv1.ProposeDeltaResponse{}
+	if request.Condition == nil {
+		response.Committed, err = s.commitOnVersion(ctx, base, request.Delta)
+		return response, convertLeaderError(err)
 	}
-	return &clusterv1.ProposeDeltaResponse{Committed: committed}, nil
+	response.Committed, err = s.commitProposal(ctx, base, delta, request.Condition)
+	if response.Committed {
+		response.Changes = s.catalog.GetChanges(base)
+	}
+	return response, convertLeaderError(err)
 }
 
 func (v *service) WaitForVersion(

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
@@ -52,6 +53,10 @@ type session struct {
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
 	verifications verifications
+	// commitSlot is held from the read of the catalog's end until the append there. Its waiters form a queue.
+	commitSlot *semaphore.Weighted
+	// controllerFailure is nil unless the controller runs here, and the last of its commits has failed.
+	controllerFailure atomic.Pointer[controllerFailure]
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
 	dryRuns    dryRunTable
@@ -84,7 +89,7 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 
 // runSession opens the node and runs it. dataLoss is the error that ended the previous session, or nil.
 func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossError) error {
-	s := &session{Cluster: c, identity: c.member.Identity()}
+	s := &session{Cluster: c, identity: c.member.Identity(), commitSlot: semaphore.NewWeighted(1)}
 	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
 	if err != nil {
 		return err

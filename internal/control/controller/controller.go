@@ -10,8 +10,8 @@ import (
 
 // Plan is the result of a round.
 type Plan struct {
-	// Delta must be committed on the version that the round was given, or not at all. It may exceed
-	// catalog.MaxLogsPerDelta; its logs are independent, so they can be split over consecutive versions.
+	// Delta is for the version that the round was given, and Rebase moves it to a later one. It may exceed
+	// catalog.MaxLogsPerDelta; its logs are independent, so they can be split over several versions.
 	Delta catalog.Delta
 	// Transfers lists the leadership transfers to request, by present leader.
 	Transfers map[ids.NodeID][]*clusterv1.LeaderTransfer

@@ -38,6 +38,7 @@ func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv
 	}
 	status.DegradedCause = health.Cause.String()
 	status.RoundTripMs = toMilliseconds(health.RoundTrip)
+	status.ControllerFailure = s.cluster.DescribeControllerFailure()
 	status.RollbackPossible = local.IsRollbackPossible()
 	if self := state.Node(s.cluster.NodeID()); self != nil {
 		status.Node = convertNode(state, self, 0)

@@ -54,7 +54,7 @@ func New(member *cluster.Cluster) *Service {
 func (s *Service) commitChange(
 	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),
 ) (*catalog.State, error) {
-	return s.cluster.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+	return s.cluster.UpdateCatalogAs(ctx, security.GetTokenHash(ctx), func(state *catalog.State) (catalog.Delta, error) {
 		if err := security.CheckRevocation(ctx, state); err != nil {
 			return catalog.Delta{}, err
 		}

@@ -97,16 +97,13 @@ func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (
 func (s *Service) RevokeToken(
 	ctx context.Context, request *weirv1.RevokeTokenRequest,
 ) (*weirv1.RevokeTokenResponse, error) {
-	isClusterAdmin := func(token *catalog.Token) bool {
-		return slices.Contains(token.Grants, catalog.Grant{Right: catalog.RightAdmin})
-	}
 	state, err := s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 		revoked := state.TokenByName(request.Name)
 		if revoked == nil {
 			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrTokenNotFound, request.Name)
 		}
-		if s.RequireTokens && isClusterAdmin(revoked) &&
-			!slices.ContainsFunc(state.Tokens(), func(token *catalog.Token) bool { return token != revoked && isClusterAdmin(token) }) {
+		if s.RequireTokens && revoked.IsClusterAdmin() &&
+			!slices.ContainsFunc(state.Tokens(), func(token *catalog.Token) bool { return token != revoked && token.IsClusterAdmin() }) {
 			return catalog.Delta{}, fmt.Errorf("%w: %q is the last admin token; create another first",
 				catalog.ErrPrecondition, request.Name)
 		}

@@ -14,6 +14,14 @@ func CheckRevocation(ctx context.Context, state *catalog.State) error {
 	return caller.CheckRevocation(state)
 }
 
+// GetTokenHash returns the hash of the token of the call whose handler was given ctx, or "".
+func GetTokenHash(ctx context.Context) string {
+	if caller, _ := ctx.Value(callerKey{}).(Caller); caller.token != nil {
+		return caller.token.Hash
+	}
+	return ""
+}
+
 // CheckRevocation returns ErrUnknownToken if state lacks the caller's token. The grants of a secret never change.
 func (c Caller) CheckRevocation(state *catalog.State) error {
 	if c.token != nil && state.TokenByHash(c.token.Hash) == nil {

@@ -742,8 +742,10 @@ type ProposeDeltaRequest struct {
 	Recipient       *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	ExpectedVersion uint64                 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	Delta           []byte                 `protobuf:"bytes,3,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Lets the leader commit the delta on a later version, unless a change since conflicts with it. It needs cluster version 4.
+	Condition     *DeltaCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeDeltaRequest) Reset() {
@@ -797,17 +799,89 @@ func (x *ProposeDeltaRequest) GetDelta() []byte {
 	return nil
 }
 
+func (x *ProposeDeltaRequest) GetCondition() *DeltaCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+type DeltaCondition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the expected version.
+	NextLogId uint64 `protobuf:"varint,1,opt,name=next_log_id,json=nextLogId,proto3" json:"next_log_id,omitempty"`
+	// If not empty, the revocation of this token is a conflict.
+	TokenHash string `protobuf:"bytes,2,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// An earlier attempt may have been committed, or may still arrive.
+	IsRetry       bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeltaCondition) Reset() {
+	*x = DeltaCondition{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeltaCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeltaCondition) ProtoMessage() {}
+
+func (x *DeltaCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeltaCondition.ProtoReflect.Descriptor instead.
+func (*DeltaCondition) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeltaCondition) GetNextLogId() uint64 {
+	if x != nil {
+		return x.NextLogId
+	}
+	return 0
+}
+
+func (x *DeltaCondition) GetTokenHash() string {
+	if x != nil {
+		return x.TokenHash
+	}
+	return ""
+}
+
+func (x *DeltaCondition) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
 type ProposeDeltaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if another delta was committed on the expected version.
-	Committed     bool `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// False after a conflict. Without a condition, any other delta on the expected version is one.
+	Committed bool `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// With a condition, the changes since the expected version, among them the committed one.
+	Changes       *FetchCatalogResponse `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeDeltaResponse) Reset() {
 	*x = ProposeDeltaResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +893,7 @@ func (x *ProposeDeltaResponse) String() string {
 func (*ProposeDeltaResponse) ProtoMessage() {}
 
 func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +906,7 @@ func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeDeltaResponse.ProtoReflect.Descriptor instead.
 func (*ProposeDeltaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProposeDeltaResponse) GetCommitted() bool {
@@ -840,6 +914,13 @@ func (x *ProposeDeltaResponse) GetCommitted() bool {
 		return x.Committed
 	}
 	return false
+}
+
+func (x *ProposeDeltaResponse) GetChanges() *FetchCatalogResponse {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 type WaitForVersionRequest struct {
@@ -857,7 +938,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +950,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +963,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WaitForVersionRequest) GetRecipient() *Recipient {
@@ -923,7 +1004,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1016,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1029,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WaitForVersionResponse) GetReplicaEnd() *ReplicaEnd {
@@ -970,7 +1051,7 @@ type ReplicaEnd struct {
 
 func (x *ReplicaEnd) Reset() {
 	*x = ReplicaEnd{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1063,7 @@ func (x *ReplicaEnd) String() string {
 func (*ReplicaEnd) ProtoMessage() {}
 
 func (x *ReplicaEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1076,7 @@ func (x *ReplicaEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEnd.ProtoReflect.Descriptor instead.
 func (*ReplicaEnd) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaEnd) GetNextOffset() uint64 {
@@ -1025,7 +1106,7 @@ type ConfirmSettingsRequest struct {
 
 func (x *ConfirmSettingsRequest) Reset() {
 	*x = ConfirmSettingsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1118,7 @@ func (x *ConfirmSettingsRequest) String() string {
 func (*ConfirmSettingsRequest) ProtoMessage() {}
 
 func (x *ConfirmSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1131,7 @@ func (x *ConfirmSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmSettingsRequest) GetRecipient() *Recipient {
@@ -1089,7 +1170,7 @@ type ConfirmSettingsResponse struct {
 
 func (x *ConfirmSettingsResponse) Reset() {
 	*x = ConfirmSettingsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1182,7 @@ func (x *ConfirmSettingsResponse) String() string {
 func (*ConfirmSettingsResponse) ProtoMessage() {}
 
 func (x *ConfirmSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1195,7 @@ func (x *ConfirmSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type FindExpiredOffsetRequest struct {
@@ -1128,7 +1209,7 @@ type FindExpiredOffsetRequest struct {
 
 func (x *FindExpiredOffsetRequest) Reset() {
 	*x = FindExpiredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1221,7 @@ func (x *FindExpiredOffsetRequest) String() string {
 func (*FindExpiredOffsetRequest) ProtoMessage() {}
 
 func (x *FindExpiredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1234,7 @@ func (x *FindExpiredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindExpiredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindExpiredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindExpiredOffsetRequest) GetRecipient() *Recipient {
@@ -1187,7 +1268,7 @@ type FindExpiredOffsetResponse struct {
 
 func (x *FindExpiredOffsetResponse) Reset() {
 	*x = FindExpiredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1280,7 @@ func (x *FindExpiredOffsetResponse) String() string {
 func (*FindExpiredOffsetResponse) ProtoMessage() {}
 
 func (x *FindExpiredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1293,7 @@ func (x *FindExpiredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindExpiredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindExpiredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindExpiredOffsetResponse) GetNextOffset() uint64 {
@@ -1235,7 +1316,7 @@ type ReconcileLeadersRequest struct {
 
 func (x *ReconcileLeadersRequest) Reset() {
 	*x = ReconcileLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1328,7 @@ func (x *ReconcileLeadersRequest) String() string {
 func (*ReconcileLeadersRequest) ProtoMessage() {}
 
 func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1341,7 @@ func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReconcileLeadersRequest) GetRecipient() *Recipient {
@@ -1317,7 +1398,7 @@ type ReconcileLeadersResponse struct {
 
 func (x *ReconcileLeadersResponse) Reset() {
 	*x = ReconcileLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1410,7 @@ func (x *ReconcileLeadersResponse) String() string {
 func (*ReconcileLeadersResponse) ProtoMessage() {}
 
 func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1423,7 @@ func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReconcileLeadersResponse) GetHealthy() bool {
@@ -1463,7 +1544,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1556,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1569,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LeaderReport) GetLogId() uint64 {
@@ -1571,7 +1652,7 @@ type TransferLeadersRequest struct {
 
 func (x *TransferLeadersRequest) Reset() {
 	*x = TransferLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1664,7 @@ func (x *TransferLeadersRequest) String() string {
 func (*TransferLeadersRequest) ProtoMessage() {}
 
 func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1677,7 @@ func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeadersRequest) GetRecipient() *Recipient {
@@ -1624,7 +1705,7 @@ type ControllerCall struct {
 
 func (x *ControllerCall) Reset() {
 	*x = ControllerCall{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1717,7 @@ func (x *ControllerCall) String() string {
 func (*ControllerCall) ProtoMessage() {}
 
 func (x *ControllerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1730,7 @@ func (x *ControllerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCall.ProtoReflect.Descriptor instead.
 func (*ControllerCall) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ControllerCall) GetReconcile() *ReconcileLeadersRequest {
@@ -1677,7 +1758,7 @@ type RelayCallsRequest struct {
 
 func (x *RelayCallsRequest) Reset() {
 	*x = RelayCallsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1770,7 @@ func (x *RelayCallsRequest) String() string {
 func (*RelayCallsRequest) ProtoMessage() {}
 
 func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1783,7 @@ func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayCallsRequest) GetRecipient() *Recipient {
@@ -1729,7 +1810,7 @@ type RelayCallsResponse struct {
 
 func (x *RelayCallsResponse) Reset() {
 	*x = RelayCallsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1822,7 @@ func (x *RelayCallsResponse) String() string {
 func (*RelayCallsResponse) ProtoMessage() {}
 
 func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1835,7 @@ func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayCallsResponse) GetResponses() map[uint32]*ReconcileLeadersResponse {
@@ -1774,7 +1855,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1867,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1880,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -1824,7 +1905,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1917,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1930,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 type CompareReplicasRequest struct {
@@ -1862,7 +1943,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1955,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1968,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CompareReplicasRequest) GetRecipient() *Recipient {
@@ -1916,7 +1997,7 @@ type CompareReplicasResponse struct {
 
 func (x *CompareReplicasResponse) Reset() {
 	*x = CompareReplicasResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2009,7 @@ func (x *CompareReplicasResponse) String() string {
 func (*CompareReplicasResponse) ProtoMessage() {}
 
 func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2022,7 @@ func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
@@ -1982,7 +2063,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2075,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2088,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaDigest) GetLogId() uint64 {
@@ -2093,7 +2174,7 @@ type PrepareRecoveryRequest struct {
 
 func (x *PrepareRecoveryRequest) Reset() {
 	*x = PrepareRecoveryRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2186,7 @@ func (x *PrepareRecoveryRequest) String() string {
 func (*PrepareRecoveryRequest) ProtoMessage() {}
 
 func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2199,7 @@ func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PrepareRecoveryRequest) GetRecipient() *Recipient {
@@ -2157,7 +2238,7 @@ type PrepareRecoveryResponse struct {
 
 func (x *PrepareRecoveryResponse) Reset() {
 	*x = PrepareRecoveryResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2250,7 @@ func (x *PrepareRecoveryResponse) String() string {
 func (*PrepareRecoveryResponse) ProtoMessage() {}
 
 func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2263,7 @@ func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 type ForceSoleVoterRequest struct {
@@ -2198,7 +2279,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2291,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2304,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -2262,7 +2343,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2355,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2368,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 type FindStoredOffsetRequest struct {
@@ -2314,7 +2395,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2407,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2420,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -2429,7 +2510,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2522,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2535,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -2526,7 +2607,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2619,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2632,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -2585,7 +2666,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2678,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2691,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -2639,7 +2720,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2732,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2745,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -2740,13 +2821,20 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\x18\n" +
 	"\x16InstallCatalogResponse\"1\n" +
 	"\tNotLeader\x12$\n" +
-	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"\x90\x01\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"\xcf\x01\n" +
 	"\x13ProposeDeltaRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x14\n" +
-	"\x05delta\x18\x03 \x01(\fR\x05delta\"4\n" +
+	"\x05delta\x18\x03 \x01(\fR\x05delta\x12=\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1f.weir.cluster.v1.DeltaConditionR\tcondition\"j\n" +
+	"\x0eDeltaCondition\x12\x1e\n" +
+	"\vnext_log_id\x18\x01 \x01(\x04R\tnextLogId\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x02 \x01(\tR\ttokenHash\x12\x19\n" +
+	"\bis_retry\x18\x03 \x01(\bR\aisRetry\"u\n" +
 	"\x14ProposeDeltaResponse\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"\xb3\x01\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12?\n" +
+	"\achanges\x18\x02 \x01(\v2%.weir.cluster.v1.FetchCatalogResponseR\achanges\"\xb3\x01\n" +
 	"\x15WaitForVersionRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
@@ -2934,7 +3022,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -2948,107 +3036,110 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*InstallCatalogResponse)(nil),    // 9: weir.cluster.v1.InstallCatalogResponse
 	(*NotLeader)(nil),                 // 10: weir.cluster.v1.NotLeader
 	(*ProposeDeltaRequest)(nil),       // 11: weir.cluster.v1.ProposeDeltaRequest
-	(*ProposeDeltaResponse)(nil),      // 12: weir.cluster.v1.ProposeDeltaResponse
-	(*WaitForVersionRequest)(nil),     // 13: weir.cluster.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),    // 14: weir.cluster.v1.WaitForVersionResponse
-	(*ReplicaEnd)(nil),                // 15: weir.cluster.v1.ReplicaEnd
-	(*ConfirmSettingsRequest)(nil),    // 16: weir.cluster.v1.ConfirmSettingsRequest
-	(*ConfirmSettingsResponse)(nil),   // 17: weir.cluster.v1.ConfirmSettingsResponse
-	(*FindExpiredOffsetRequest)(nil),  // 18: weir.cluster.v1.FindExpiredOffsetRequest
-	(*FindExpiredOffsetResponse)(nil), // 19: weir.cluster.v1.FindExpiredOffsetResponse
-	(*ReconcileLeadersRequest)(nil),   // 20: weir.cluster.v1.ReconcileLeadersRequest
-	(*ReconcileLeadersResponse)(nil),  // 21: weir.cluster.v1.ReconcileLeadersResponse
-	(*LeaderReport)(nil),              // 22: weir.cluster.v1.LeaderReport
-	(*TransferLeadersRequest)(nil),    // 23: weir.cluster.v1.TransferLeadersRequest
-	(*ControllerCall)(nil),            // 24: weir.cluster.v1.ControllerCall
-	(*RelayCallsRequest)(nil),         // 25: weir.cluster.v1.RelayCallsRequest
-	(*RelayCallsResponse)(nil),        // 26: weir.cluster.v1.RelayCallsResponse
-	(*LeaderTransfer)(nil),            // 27: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),   // 28: weir.cluster.v1.TransferLeadersResponse
-	(*CompareReplicasRequest)(nil),    // 29: weir.cluster.v1.CompareReplicasRequest
-	(*CompareReplicasResponse)(nil),   // 30: weir.cluster.v1.CompareReplicasResponse
-	(*ReplicaDigest)(nil),             // 31: weir.cluster.v1.ReplicaDigest
-	(*PrepareRecoveryRequest)(nil),    // 32: weir.cluster.v1.PrepareRecoveryRequest
-	(*PrepareRecoveryResponse)(nil),   // 33: weir.cluster.v1.PrepareRecoveryResponse
-	(*ForceSoleVoterRequest)(nil),     // 34: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),    // 35: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),   // 36: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil),  // 37: weir.cluster.v1.FindStoredOffsetResponse
-	(*StoppedReplica)(nil),            // 38: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 39: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 40: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 41: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 42: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 43: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 44: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*DeltaCondition)(nil),            // 12: weir.cluster.v1.DeltaCondition
+	(*ProposeDeltaResponse)(nil),      // 13: weir.cluster.v1.ProposeDeltaResponse
+	(*WaitForVersionRequest)(nil),     // 14: weir.cluster.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),    // 15: weir.cluster.v1.WaitForVersionResponse
+	(*ReplicaEnd)(nil),                // 16: weir.cluster.v1.ReplicaEnd
+	(*ConfirmSettingsRequest)(nil),    // 17: weir.cluster.v1.ConfirmSettingsRequest
+	(*ConfirmSettingsResponse)(nil),   // 18: weir.cluster.v1.ConfirmSettingsResponse
+	(*FindExpiredOffsetRequest)(nil),  // 19: weir.cluster.v1.FindExpiredOffsetRequest
+	(*FindExpiredOffsetResponse)(nil), // 20: weir.cluster.v1.FindExpiredOffsetResponse
+	(*ReconcileLeadersRequest)(nil),   // 21: weir.cluster.v1.ReconcileLeadersRequest
+	(*ReconcileLeadersResponse)(nil),  // 22: weir.cluster.v1.ReconcileLeadersResponse
+	(*LeaderReport)(nil),              // 23: weir.cluster.v1.LeaderReport
+	(*TransferLeadersRequest)(nil),    // 24: weir.cluster.v1.TransferLeadersRequest
+	(*ControllerCall)(nil),            // 25: weir.cluster.v1.ControllerCall
+	(*RelayCallsRequest)(nil),         // 26: weir.cluster.v1.RelayCallsRequest
+	(*RelayCallsResponse)(nil),        // 27: weir.cluster.v1.RelayCallsResponse
+	(*LeaderTransfer)(nil),            // 28: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),   // 29: weir.cluster.v1.TransferLeadersResponse
+	(*CompareReplicasRequest)(nil),    // 30: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),   // 31: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),             // 32: weir.cluster.v1.ReplicaDigest
+	(*PrepareRecoveryRequest)(nil),    // 33: weir.cluster.v1.PrepareRecoveryRequest
+	(*PrepareRecoveryResponse)(nil),   // 34: weir.cluster.v1.PrepareRecoveryResponse
+	(*ForceSoleVoterRequest)(nil),     // 35: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),    // 36: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),   // 37: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil),  // 38: weir.cluster.v1.FindStoredOffsetResponse
+	(*StoppedReplica)(nil),            // 39: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 40: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 41: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 42: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 43: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 44: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 45: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	0,  // 1: weir.cluster.v1.FetchCatalogRequest.mode:type_name -> weir.cluster.v1.FetchCatalogRequest.Mode
 	1,  // 2: weir.cluster.v1.InstallCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 3: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 4: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	15, // 5: weir.cluster.v1.WaitForVersionResponse.replica_end:type_name -> weir.cluster.v1.ReplicaEnd
-	1,  // 6: weir.cluster.v1.ConfirmSettingsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 7: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 8: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	22, // 9: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	41, // 10: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	42, // 11: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
-	1,  // 12: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	27, // 13: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	20, // 14: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
-	23, // 15: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
-	1,  // 16: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	43, // 17: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	44, // 18: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
-	1,  // 19: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	31, // 20: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	31, // 21: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 22: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 23: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 24: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	38, // 25: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	1,  // 26: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	24, // 27: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	21, // 28: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 29: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 30: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 31: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 32: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 33: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	13, // 34: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	16, // 35: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	18, // 36: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	20, // 37: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	23, // 38: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	39, // 39: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	25, // 40: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	29, // 41: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	32, // 42: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
-	34, // 43: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	36, // 44: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 45: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 46: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 47: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 48: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	12, // 49: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	14, // 50: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	17, // 51: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	19, // 52: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	21, // 53: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	28, // 54: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	40, // 55: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	26, // 56: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	30, // 57: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	33, // 58: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
-	35, // 59: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	37, // 60: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	45, // [45:61] is the sub-list for method output_type
-	29, // [29:45] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 4: weir.cluster.v1.ProposeDeltaRequest.condition:type_name -> weir.cluster.v1.DeltaCondition
+	7,  // 5: weir.cluster.v1.ProposeDeltaResponse.changes:type_name -> weir.cluster.v1.FetchCatalogResponse
+	1,  // 6: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	16, // 7: weir.cluster.v1.WaitForVersionResponse.replica_end:type_name -> weir.cluster.v1.ReplicaEnd
+	1,  // 8: weir.cluster.v1.ConfirmSettingsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 9: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 10: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	23, // 11: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
+	42, // 12: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	43, // 13: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	1,  // 14: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	28, // 15: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	21, // 16: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
+	24, // 17: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
+	1,  // 18: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	44, // 19: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	45, // 20: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	1,  // 21: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	32, // 22: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	32, // 23: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 24: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 25: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 26: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	39, // 27: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	1,  // 28: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	25, // 29: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	22, // 30: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 31: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 32: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 33: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 34: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 35: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	14, // 36: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	17, // 37: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	19, // 38: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	21, // 39: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	24, // 40: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	40, // 41: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	26, // 42: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	30, // 43: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	33, // 44: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	35, // 45: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	37, // 46: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 47: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 48: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 49: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 50: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	13, // 51: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	15, // 52: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	18, // 53: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	20, // 54: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	22, // 55: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	29, // 56: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	41, // 57: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	27, // 58: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	31, // 59: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	34, // 60: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	36, // 61: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	38, // 62: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	47, // [47:63] is the sub-list for method output_type
+	31, // [31:47] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -3056,14 +3147,14 @@ func file_weir_cluster_v1_cluster_proto_init() {
 	if File_weir_cluster_v1_cluster_proto != nil {
 		return
 	}
-	file_weir_cluster_v1_cluster_proto_msgTypes[36].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
