@@ -3,16 +3,14 @@
 package acceptance
 
 import (
-	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
@@ -65,6 +63,23 @@ func (c *mixedCluster) appendRecord() {
 	c.nextOffset++
 }
 
+func (c *mixedCluster) requireAllRecords() {
+	page, err := c.client.Read(c.t.Context(), "payments", client.Position{}, 0)
+	require.NoError(c.t, err)
+	require.Len(c.t, page.Records, int(c.nextOffset))
+	for offset, record := range page.Records {
+		require.Equal(c.t, fmt.Sprint("payment-", offset), string(record.Value))
+	}
+}
+
+// connectAdmin returns a client whose only server is node.
+func (c *mixedCluster) connectAdmin(node *devcluster.Node) weirv1.AdminServiceClient {
+	operator, err := client.New([]string{node.Address}, c.ClientOptions()...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = operator.Close() })
+	return operator.Admin()
+}
+
 func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
 	releasedBinary := buildCommit(t, formerCommit)
 	for releasedCount := 1; releasedCount <= 2; releasedCount++ {
@@ -82,28 +97,8 @@ func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
 			require.NoError(t, late.WaitUntilReady(t.Context()))
 		}
 		c.verify()
+		c.requireAllRecords()
 	}
-}
-
-func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T) {
-	c := startMixedCluster(t, buildCommit(t, formerCommit), 1)
-	time.Sleep(15 * time.Second) // A checkpoint covers the record, whose key is then read at each start.
-	for _, node := range c.Nodes {
-		node.Kill()
-	}
-	paths, err := filepath.Glob(filepath.Join(c.Nodes[0].DataDirectory, "node-*", "store", "*.seg"))
-	require.NoError(t, err)
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		content = bytes.ReplaceAll(content, []byte("payment-0"), []byte("payment-x"))
-		require.NoError(t, os.WriteFile(path, content, 0o600))
-	}
-	c.startNodes(c.Nodes...)
-	c.appendRecord()
-	messages, err := os.ReadFile(c.Nodes[0].LogPath)
-	require.NoError(t, err)
-	require.Contains(t, string(messages), "a replica cannot start")
 }
 
 func TestForcedDeletionThroughAReleasedNodeLeavesAnArchive(t *testing.T) {

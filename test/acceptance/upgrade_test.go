@@ -27,6 +27,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -36,6 +37,8 @@ import (
 const formerCommit = "ffa0747"
 
 var (
+	formerBinary = flag.String("former-binary", os.Getenv("WEIR_FORMER_BINARY"),
+		"path of the weir command of "+formerCommit+"; without it, the tests build that commit")
 	upgradeLogs = flag.String("upgrade-logs", "100", "number of logs during the rolling upgrade")
 	upgradeRate = flag.String("upgrade-rate", "4000",
 		"appends per second from the Go client during the rolling upgrade")
@@ -43,6 +46,9 @@ var (
 
 // buildCommit returns the weir command of a commit in the repository's history.
 func buildCommit(t *testing.T, commit string) string {
+	if commit == formerCommit && *formerBinary != "" {
+		return *formerBinary
+	}
 	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("commit %s is not in this checkout; fetch the whole history", commit)
 	}
@@ -127,46 +133,104 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 	}
 }
 
+// TestRollingUpgradeMissesNoDeadline upgrades five nodes under the load of the former release's client, HTTP publishers
+// and a Kafka group. It verifies and reads the logs at each mix of versions, after the rise of the cluster version, and
+// after a crash of all nodes.
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
-	const loadDuration = 45 * time.Second
+	const loadDuration, minLoadAfterRise = 90 * time.Second, 10 * time.Second
 	releasedBinary := buildCommit(t, formerCommit)
 	cluster, environment := startClusterOf(t,
 		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: true})
+	logNodesAfterFailure(t, cluster)
 	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 	require.NoError(t, err)
 	defer operator.Close()
-	waitUntilHealthy := func(minClusterVersion ids.ClusterVersion) {
-		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			status, err := operator.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
-			require.NoError(collector, err)
-			require.Equal(collector, "healthy", status.Health, "problems=%v", status.Problems)
-			require.GreaterOrEqual(collector, ids.ClusterVersion(status.ClusterVersion), minClusterVersion)
-		}, time.Minute, 100*time.Millisecond)
+	runner := newRepositoryRunner(t, ".", environment...)
+	runner.requireSuccess(releasedBinary, "log", "create", "forwarded")
+	runner.requireSuccess(releasedBinary, "log", "create", "idle", "--idempotency-window", "1h")
+	keyed := client.Batch{IdempotencyKey: "first", Records: []client.Record{{Value: []byte("first")}}}
+	_, err = operator.AppendBatch(t.Context(), "idle", keyed)
+	require.NoError(t, err)
+	valuesByLog := map[string]string{"idle": "first\n", "forwarded": "", "bench-9": "", upgradeTopic + "-0": ""}
+	checkCluster := func(binary string, clusterVersion ids.ClusterVersion) {
+		waitUntilHealthy(t, operator, clusterVersion)
+		runner.requireSuccess(binary, "verify")
+		for log, former := range valuesByLog {
+			valuesByLog[log] = runner.requireSuccess(binary, "read", log)
+			require.True(t, strings.HasPrefix(valuesByLog[log], former), "the records of log %s have changed", log)
+		}
+		result, err := operator.AppendBatch(t.Context(), "idle", keyed)
+		require.NoError(t, err)
+		require.Equal(t, client.AppendResult{Duplicate: true}, result)
 	}
 
 	startTime := time.Now()
-	requireNoMiss := startBench(t, releasedBinary, environment, "--duration", loadDuration.String(),
-		"--rate", *upgradeRate, "--five-replica-share", "0.2", "--tail-readers", "10", "--read-rate", "50")
-	runner := newRepositoryRunner(t, ".", environment...)
-	runner.requireSuccess(releasedBinary, "log", "create", "forwarded")
+	requireNoMiss := startBench(t, releasedBinary, environment, "--duration", loadDuration.String(), "--rate", *upgradeRate,
+		"--idempotency-keys", "--keys", "1000", "--five-replica-share", "0.2", "--tail-readers", "10", "--read-rate", "50")
 	var publishers sync.WaitGroup
 	defer publishers.Wait()
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
 	requireExactDelivery := startKafkaLoad(t, cluster, loadDuration)
 	for _, node := range cluster.Nodes {
+		checkCluster(releasedBinary, ids.ClusterVersion3)
 		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
 		// also serves unary calls, which are not retried, while no node stops.
-		startBench(t, releasedBinary, environment, "--protocol", "grpc", "--duration", "2s", "--rate", "100",
-			"--verify=false")()
+		requireNoUnaryMiss := startBench(t, releasedBinary, environment, "--protocol", "grpc", "--duration", "2s", "--rate", "100",
+			"--verify=false")
+		startBench(t, binaryPath, environment, "--log-prefix", "new-", "--logs", "5", "--duration", "2s", "--rate", "100")()
+		requireNoUnaryMiss()
 		node.Stop()
 		node.Command[0] = binaryPath
 		require.NoError(t, node.Start())
 		require.NoError(t, node.WaitUntilReady(t.Context()))
-		waitUntilHealthy(0)
 	}
-	waitUntilHealthy(ids.MaxClusterVersion)
-	require.Less(t, time.Since(startTime), loadDuration, "the load ended before the upgrade")
+	checkCluster(binaryPath, ids.MaxClusterVersion)
+	t.Logf("the cluster version had risen after %v", time.Since(startTime))
+	require.Less(t, time.Since(startTime), loadDuration-minLoadAfterRise, "the load ends too soon after the upgrade")
 	requireNoMiss()
 	requireExactDelivery()
-	runner.requireSuccess(releasedBinary, "verify")
+	publishers.Wait()
+	checkCluster(releasedBinary, ids.MaxClusterVersion)
+
+	for _, log := range listUserLogs(t, operator) {
+		valuesByLog[log] = runner.requireSuccess(binaryPath, "read", log)
+	}
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Start())
+	}
+	checkCluster(binaryPath, ids.MaxClusterVersion)
+}
+
+func waitUntilHealthy(t *testing.T, operator *client.Client, clusterVersion ids.ClusterVersion) {
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		status, err := operator.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+		require.NoError(collector, err)
+		require.Equal(collector, "healthy", status.Health, "problems=%v", status.Problems)
+		require.EqualValues(collector, clusterVersion, status.ClusterVersion)
+	}, time.Minute, 100*time.Millisecond)
+}
+
+// listUserLogs omits the internal logs, which the nodes trim.
+func listUserLogs(t *testing.T, operator *client.Client) (names []string) {
+	response, err := operator.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{})
+	require.NoError(t, err)
+	for _, log := range response.Logs {
+		if !catalog.IsInternalLog(log.Name) {
+			names = append(names, log.Name)
+		}
+	}
+	return names
+}
+
+func logNodesAfterFailure(t *testing.T, cluster *devcluster.Cluster) {
+	t.Cleanup(func() {
+		for _, node := range cluster.Nodes {
+			if t.Failed() {
+				t.Logf("diagnostic log of %s:\n%s", node.Name, node.ReadLogTail())
+			}
+		}
+	})
 }

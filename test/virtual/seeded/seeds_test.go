@@ -105,6 +105,10 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 		s := newScenario(t, c, random)
 		stopClients := s.startClients()
 		defer stopClients()
+		// A quiet catalog has cases of its own, such as a copy that stays current.
+		if seed%2 == 0 {
+			defer s.startCatalogChanges(seed)()
+		}
 		defer s.logReplicasAfterFailure()
 		for step := range uint64(actionsPerSeed) {
 			// How many numbers an action draws depends on timing, so each has a source of its own.
