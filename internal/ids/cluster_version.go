@@ -20,11 +20,6 @@ const (
 	MinRollingVersion = ClusterVersion3
 )
 
-// DecodeClusterVersion converts the cluster version field of a message, which v0.1.0 leaves at zero.
-func DecodeClusterVersion(field uint32) ClusterVersion {
-	return max(ClusterVersion(field), ClusterVersion1)
-}
-
 // GetRequiredSupport returns the version that a node must support to run beside this program in a cluster at v.
 func (v ClusterVersion) GetRequiredSupport() ClusterVersion {
 	if v < MinRollingVersion {

@@ -6,5 +6,5 @@
 //
 // An archive is never changed after its release. Add one for each release that changes a disk format:
 //
-//	go test ./test/compatibility -run TestWriteArchive -write v0.2.0
+//	go test ./test/compatibility -run TestWriteArchive -write v0.4.0
 package compatibility

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // maxListedItems limits each list in text output. JSON output is complete.
@@ -46,7 +45,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s; cluster version %d",
 		status.ClusterId, status.Health, status.LogCount, status.DegradedLogCount, status.UnavailableLogCount,
-		formatOptional(status.CatalogLeader), ids.DecodeClusterVersion(status.ClusterVersion))
+		formatOptional(status.CatalogLeader), status.ClusterVersion)
 	if appends := status.Appends; appends != nil {
 		text.addLine("publishers: %.1f appends/s with %.1f records/s, %.1f misses/s, p99 %s",
 			appends.AcknowledgedPerSecond, appends.RecordsPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))

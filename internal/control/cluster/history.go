@@ -89,7 +89,7 @@ func (s *session) exchangeCatalogs(ctx context.Context, client catalogsync.NodeC
 // the current one, or else nil. That catalog tells the sender that it was removed, because the version has risen
 // without it. It is an unchanged state of the history, so the sender may pass it on.
 func (c *Cluster) findPreUpgradeState(request *clusterv1.FetchCatalogRequest) *catalog.State {
-	supported := max(ids.ClusterVersion(request.MaxClusterVersion), ids.ClusterVersion2)
+	supported := ids.ClusterVersion(request.MaxClusterVersion)
 	if supported >= c.ClusterVersion() || request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE {
 		return nil
 	}

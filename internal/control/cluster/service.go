@@ -125,7 +125,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		return leader.Join(ctx, request)
 	}
 	response, err := c.member.AdmitNode(ctx, joiner, request.FormerDiskIds,
-		ids.DecodeClusterVersion(request.MaxClusterVersion))
+		ids.ClusterVersion(request.MaxClusterVersion))
 	return response, ConvertError(err)
 }
 

@@ -54,7 +54,7 @@ func (r *Raft) recordBallot(m *Message) {
 func (r *Raft) computeBallotFlags(candidate Position) Flags {
 	isBelowFloor := !candidate.Reaches(r.voteFloor)
 	mayLackEntry := r.isRollbackPossible || isBelowFloor
-	return flagIf(mayLackEntry, FlagUnanimousOnly) | FlagRefuseRestrictedQuorum | flagIf(r.isRestarted, FlagRestarted)
+	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(r.isRestarted, FlagRestarted)
 }
 
 // SetOtherReplicas names the log's other replicas according to the catalog, and retains the slice.
@@ -100,14 +100,7 @@ func (r *Raft) mayBeAhead(member ids.ReplicaID) bool {
 	if b := r.election.findBallot(member); b != nil {
 		return b.isCommitAhead || (b.isAhead && r.configuration().IsVoter(member))
 	}
-	return !slices.Contains(r.election.pendingVoters, member) && !slices.Contains(r.election.abstainers, member.Node())
-}
-
-// RecordAbstention states that node runs no replica of the log and will not answer. It holds until there is a leader.
-func (r *Raft) RecordAbstention(node ids.NodeID) {
-	if r.Leader() == 0 && !slices.Contains(r.election.abstainers, node) {
-		r.election.abstainers = append(r.election.abstainers, node)
-	}
+	return !slices.Contains(r.election.pendingVoters, member)
 }
 
 // hasRestrictedQuorum reports whether the voters that may have lost entries form a quorum. A committed entry may then

@@ -331,25 +331,13 @@ func TestRestartedMajorityDoesNotWaitForAbstainingNode(t *testing.T) {
 	require.Contains(t, toIDs(2, 3), c.replicas[2].Leader())
 }
 
-// A candidate of v0.2.0 wins with a restricted quorum unless a ballot has the bit of FlagUrgent. Any one upgraded
-// voter must supply it, also if only the other voters are suspect.
-func TestEveryVoteMakesAnOlderCandidateCheckForARestrictedQuorum(t *testing.T) {
+func TestOneSuspectVoterPreventsNoElection(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.replicas[2].durable.IsRollbackPossible = true
 	for _, r := range c.replicas {
 		r.restart()
 	}
-	var votes []Message
-	c.drop(func(m *Message) bool {
-		if (m.Type == MessageVoteResponse || m.Type == MessagePreVoteResponse) && !m.Flags.Has(FlagReject|FlagRepeated) {
-			votes = append(votes, *m)
-		}
-		return m.Type == MessagePreVote && m.From != toID(1)
-	})
+	c.drop(func(m *Message) bool { return m.Type == MessagePreVote && m.From != toID(1) })
 	c.advance(3 * time.Second)
-	require.True(t, c.replicas[1].HasCommittedInTerm(), "one suspect voter must not prevent the election")
-	require.GreaterOrEqual(t, len(votes), 4)
-	for _, vote := range votes {
-		require.True(t, vote.Flags.Has(FlagUrgent), "type=%s from=%v", vote.Type, vote.From)
-	}
+	require.True(t, c.replicas[1].HasCommittedInTerm())
 }

@@ -27,8 +27,6 @@ type electionState struct {
 	ballots    []ballot
 	// pendingVoters have told the candidate that their vote waits for their disk.
 	pendingVoters []ids.ReplicaID
-	// abstainers has the arguments of RecordAbstention.
-	abstainers []ids.NodeID
 	// nonce tells this process's pre-vote responses from those that an earlier process requested.
 	nonce                       uint64
 	preVoteCount, electionCount int
@@ -125,7 +123,6 @@ func (r *Raft) flushElection() {
 		e.deadline = never
 		e.preVoteCount = 0
 		e.electionCount = 0
-		e.abstainers = nil
 	case !r.canCampaign():
 		r.role = RoleFollower
 		e.deadline = never

@@ -35,7 +35,6 @@ func (r *Raft) becomeLeader() {
 	r.isRollbackPossible = false
 	r.recovery = SnapshotRequest{}
 	r.isRestarted = false
-	r.election.abstainers = nil
 	r.election.preVoteCount = 0
 	r.election.electionCount = 0
 	r.leading = leadingState{

@@ -74,9 +74,6 @@ const (
 	FlagDeferrable
 	// FlagRestarted marks the vote of a replica that has not caught up with a leader since it started.
 	FlagRestarted
-	// FlagRefuseRestrictedQuorum marks every granted vote. A candidate of v0.2.0 checks hasRestrictedQuorum only if a
-	// ballot has this flag. Only appends have FlagUrgent.
-	FlagRefuseRestrictedQuorum = FlagUrgent
 )
 
 // Has reports whether flag is set.

@@ -260,9 +260,6 @@ func (r *Replica) MarkDiverged() { r.core.MarkDiverged() }
 // IsDiverged is raft.Raft.IsDiverged.
 func (r *Replica) IsDiverged() bool { return r.core.IsDiverged() }
 
-// RecordAbstention is raft.Raft.RecordAbstention.
-func (r *Replica) RecordAbstention(node ids.NodeID) { r.core.RecordAbstention(node) }
-
 // SetOtherReplicas is raft.Raft.SetOtherReplicas.
 func (r *Replica) SetOtherReplicas(replicas []ids.ReplicaID) { r.core.SetOtherReplicas(replicas) }
 

@@ -200,8 +200,7 @@ func (set *Set) encodeAppend(request *Append) ([]byte, error) {
 		Key:         sequencer.HashKey(request.IdempotencyKey),
 		Producer:    convertProducer(request.Producer),
 	}
-	header.Producer.KeepsOutcome = request.Producer.GetKeepsDuplicateFlag() && header.Producer.ID != 0 &&
-		header.HasKey() && set.config.GetClusterVersion() >= ids.ClusterVersion3
+	header.Producer.KeepsOutcome = request.Producer.GetKeepsDuplicateFlag() && header.Producer.ID != 0 && header.HasKey()
 	if request.ExpectedOffset != nil {
 		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
 	}

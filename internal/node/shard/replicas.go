@@ -144,13 +144,6 @@ func (set *Set) Leader(log ids.LogID) ids.NodeID {
 	return 0
 }
 
-// RecordAbstention is raft.Raft.RecordAbstention for the local replica of log, if there is one.
-func (set *Set) RecordAbstention(log ids.LogID, peer ids.NodeID) {
-	if hosted := set.FindReplica(log); hosted != nil {
-		hosted.Post(func(r *replica.Replica) { r.RecordAbstention(peer) })
-	}
-}
-
 // ChangeConfiguration makes the local replica, if it leads, move towards voters. It is idempotent and does not
 // wait for the change.
 func (set *Set) ChangeConfiguration(log ids.LogID, voters []ids.ReplicaID) error {

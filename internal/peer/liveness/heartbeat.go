@@ -2,18 +2,12 @@ package liveness
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
 
-const (
-	// heartbeatVersion 2 added the fields of health.Report from Rooms on.
-	heartbeatVersion = 2
-	// version1Bytes is the size of a heartbeat of version 1.
-	version1Bytes = 74
-)
+const heartbeatVersion = 2
 
 // heartbeat is the payload on the control lane. Later versions may append fields.
 type heartbeat struct {
@@ -33,14 +27,8 @@ func (h *heartbeat) appendTo(buffer []byte) []byte {
 // decodeHeartbeat parses payload and reports whether it is valid.
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 	var h heartbeat
-	if len(payload) == version1Bytes && payload[0] == 1 {
-		payload = append(slices.Clip(payload), make([]byte, binary.Size(h)-version1Bytes)...)
-	}
-	if _, err := binary.Decode(payload, binary.LittleEndian, &h); err != nil || h.Version == 0 {
+	if _, err := binary.Decode(payload, binary.LittleEndian, &h); err != nil || h.Version < heartbeatVersion {
 		return heartbeat{}, false
-	}
-	if h.Version == 1 {
-		h.Health.IsDiskFull = h.Health.DiskFreeBytes < health.ReservedDiskBytes
 	}
 	return h, true
 }

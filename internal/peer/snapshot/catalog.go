@@ -21,7 +21,6 @@ type catalogRequest struct {
 }
 
 // FetchCatalog returns the encoded catalog of the peer source if it is after the given position, and otherwise no bytes.
-// Only nodes of ids.ClusterVersion3 answer.
 func (m *Manager) FetchCatalog(ctx context.Context, source ids.NodeID, historyID, version uint64) ([]byte, error) {
 	stream, err := m.config.Transport.DialStream(ctx, source)
 	if err != nil {

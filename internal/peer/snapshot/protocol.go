@@ -88,7 +88,7 @@ func decodeRequest(body []byte) (pullRequest, error) {
 	return request, nil
 }
 
-// decodeSourceTrim decodes the payload of the replyWait before a pull's first chunk or checkpoint, which v0.2.0 ignores.
+// decodeSourceTrim decodes the payload of the replyWait before a pull's first chunk or checkpoint.
 // It returns the zero value for any other replyWait.
 func decodeSourceTrim(payload []byte) (trim engine.SourceTrim) {
 	if _, err := binary.Decode(payload, binary.LittleEndian, &trim); err != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// probe is the payload of a heartbeat on LaneReplication. Release v0.1.0 sends none, and ignores it.
+// probe is the payload of a heartbeat on LaneReplication.
 type probe struct {
 	// SendTime is above 0, on the sender's monotonic clock.
 	SendTime time.Duration
