@@ -1,4 +1,4 @@
-# backups-6: an earlier recovery beats a later one of a copy of v0.2.0 (open)
+# backups-6: an earlier recovery beats a later one of a copy of v0.2.0
 
 Found by the independent test of the restore procedure. The returning nodes replaced the catalog, and the later appends moved to archives.
 
@@ -23,3 +23,8 @@ The absent members may still run v0.2.0, and the recovering node cannot know. Th
 ## Test
 
 `TestLaterRestoreOfAllCopiesAtClusterVersion2Wins` shows the fix. `TestLaterRecoveryOfACopyAtClusterVersion2Wins` is expected to fail.
+
+## In v0.4.0
+
+Fixed by the second design. Its objection has gone with [mixed clusters](cluster-version.md#rolling-upgrades-from-one-release): a former majority of
+v0.2.0 still does not stop by itself, but no upgraded node talks to it. Every recovery has a nonce, and both tests pass.

@@ -29,6 +29,14 @@ Evidence outside the volume was weighed, and not used:
 | A counter on another volume or in a TPM | It would need a synchronous write for each acknowledgement, and a snapshot of the machine includes it. |
 | Requiring every voter after each restart | A power loss with one dead node would stop all logs of that node. |
 
+## Checked again for v0.4.0
+
+The reason stands. A rolled-back volume is a state that the node really had, so its frames name the right log, history and position, and its seals and
+manifest agree with them. The two runs of the model still end with equal disks.
+
+An object store would be the first witness outside the nodes. It could show the loss of records that were uploaded, and supply them, but not
+of those from the last seconds, and an election must not wait for it.
+
 ## Tests
 
 `TestRollbackWithoutTraceIsWitnessedByAnotherFollower`, `TestHeartbeatAnnouncesThePositionOfMessagesToAnotherPeer`,

@@ -22,3 +22,9 @@ A new kind of stream request, from cluster version 3 on, and one probe a second 
 
 `TestFormerMajorityStopsOnceThePeerPortHasHealed` shows the fix.
 `TestFormerMajorityAcknowledgesNothingAfterARecovery` is expected to fail. It requires the records in the archives.
+
+## Checked again for v0.4.0
+
+The reason stands. The former majority sees the same messages whether the others are dead or have recovered the log, and must acknowledge in the first
+case. Frames that name their history tell the two sides' records apart afterwards, not during the partition. An object store that both sides reach
+could hold a fence, but an append must not wait for it, and a partition can include it.

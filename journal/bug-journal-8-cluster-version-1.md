@@ -1,4 +1,4 @@
-# journal-8: forced operations are not recorded at cluster version 1 (open)
+# journal-8: forced operations are not recorded at cluster version 1
 
 Known from [the work on fencing](fencing.md). During an upgrade from v0.1.0, a forced deletion leaves no archive, and a recovery tells
 no consumer.
@@ -28,3 +28,8 @@ At cluster version 1, an ordinary deletion leaves an archive on each node that w
 `TestUnrecordedDeletionIsArchivedByANodeThatWasDown`, `TestFailedArchiveIsRepeatedAtClusterVersion1` and
 `TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1` show the fix.
 `TestForcedDeletionIsRecordedAtClusterVersion1` is expected to fail.
+
+## In v0.4.0
+
+The case is gone: [no node of v0.1.0 runs beside this release](cluster-version.md#rolling-upgrades-from-one-release), and the cluster version
+rises before any other change, even while members are lost. `TestForcedDeletionIsRecordedWhileAMemberOfAnOlderClusterIsLost` replaces the expected failure.

@@ -22,3 +22,11 @@ A second survey of the nodes.
 
 `TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits`. `TestRecoveryKeepsTheRecordsOfAMajorityThatReturnsDuringItsCommit` is
 expected to fail.
+
+## Checked again for v0.4.0
+
+The reason does not depend on a format. Two designs would pass the test, and only move the window: a committed intent followed by another check,
+and a survivor that copies the records of returned replicas before it serves. Whatever the last step is, the majority can return during it, and the
+command cannot tell that from a return just after its end. Refusing until the majority answers is the state that the operator has asked to leave.
+
+The conditions on catalog changes do not widen the window: a recovery is planned again after any change of its log or of a node.

@@ -59,3 +59,40 @@ leader's new address and stayed cut off from each other. Nodes now adopt the cat
 A node's copy can be newer than its replica of the catalog's log, because the copy travels by another route. Recovering
 from the replica alone would move the version backwards and reuse IDs. Recovery takes the newest copy of any running node,
 and pads the log with empty deltas up to that version.
+
+## Conditions in place of one version
+
+The compare-and-swap on the whole catalog starved every slow writer. The controller reads the catalog, collects reports for 16 ms per 16
+nodes, and then lost its commit to any change in between, without a message. With 25 changes a second on 60 nodes, no repair started in 20 s.
+The same holds for a node 30 ms from the leader, and for a deletion or forced recovery that waits for a dead node's probe.
+
+| Option | Verdict |
+|---|---|
+| The author compares what it names and retries | Rejected: it shortens the race to a round trip, which a distant node still loses every time. |
+| A writer that has lost gets the next turn | Rejected, although it needs no rules: a build takes seconds beside a dead node, and would hold up repairs for that long. |
+| The request carries the former values of what it names | Rejected: a log can leave a placement and return to it, and a stale end of a move would then drop a needed replica. |
+| The leader queues the changes, and compares each with the deltas since its version | Chosen. It has those deltas for its followers anyway. |
+
+Names alone were not enough, because builders also count things. Each of these is a case of `TestRebaseRefusesOnlyAConflict`:
+
+- Two creations always name the same next ID, so the leader assigns the IDs again.
+- Two revocations could remove the last admin, two creations could exceed a node's limit, and a decommissioning and a raised replica count
+  could leave too few nodes. The leader repeats those counts.
+- A topic is a set of logs, so an added or deleted partition conflicts with every change of that topic.
+- A change must not follow the revocation of its author's token. Only that token counts, or steady revocations would starve all others.
+
+A refusal must be final, but a full limit can be free again when a delayed first attempt arrives. So the refusal of a retry is committed, as an
+empty delta with its nonce. A leader of v0.3.0 looks for a nonce only at the expected offset, so clients send conditions from cluster version 4 on. The
+controller commits on its own node, and needs no version.
+
+The controller has narrower rules. With those above, updates of one log's settings would starve that log's repair, and one conflict would
+drop a thousand moves. It compares only the placement, copies it into the newest entry, and drops single moves.
+
+| In virtual time, 25 changes a second, `--repair-after` 2 s | Before | After |
+|---|---|---|
+| 60 nodes: a repair starts beside creations, updates of another log, or updates of the repaired log | Not in 4 s, the test's limit | After 2.1 to 2.2 s |
+| A node 30 ms away makes seven kinds of change within 8 s | No | Yes |
+
+Changes of nodes still conflict with each other, and two changes of one log do. Each change costs the leader one more confirmation by a majority.
+
+The tests are in `test/virtual/busy_catalog_test.go`. Half of the seeded runs change the catalog ten times a second.

@@ -33,3 +33,29 @@ refused without a check for each field.
 Four secured v0.1.0 nodes with 40 logs were upgraded one by one. With three upgraded, the version was 1, `weir status` named
 the fourth, and that node served a log and listed a token that new nodes had created. The version rose 0.7 s after the
 fourth node's restart. A v0.1.0 node was then refused at its join, and v0.1.0 did not start on an upgraded directory.
+
+## Rolling upgrades from one release
+
+v0.3.0 could run beside both earlier releases. That took about 450 lines, and three known issues had no fix, because an old node neither
+records nor obeys a forced operation: [journal-8](bug-journal-8-cluster-version-1.md), older-nodes and
+[backups-6](bug-backups-6-version-2-recovery.md). v0.4.0 rolls only from cluster version 3. An older cluster stops.
+
+| Option for that stop | Verdict |
+|---|---|
+| Each node rewrites its catalog to the new version | Rejected: applying a delta depends on the cluster version, so a node that lags would compute another state than its peers. |
+| A node waits until every member runs the new program | Rejected: one lost node would block the upgrade, and a single restored directory could not open. |
+| Refuse the start beside an older member, refuse older peers, and let the catalog's leader commit the rise at once | Chosen. The rise stays an ordinary delta, and needs only a majority. |
+
+The check at the start is a courtesy, since a silent member may be old. It keeps the directory unchanged for an operator who tries a rolling
+upgrade. Safety comes from the peer handshake. A hello has no room for a new field, so protocol version 2 is version 1 under a number that older
+programs refuse. The first idea was that a node switches for good once it sees that number. But a node with an outdated catalog of version 2
+would then have cut the nodes of v0.3.0 off from every upgraded one. So a node answers in the version that it is offered, and remembers per peer
+what to offer.
+
+The plan was to move catalog format 1 and WAL format 1 into `migrate`. Neither can be converted: the deltas are records in a hash chain that lagging
+nodes still read, and only the WAL's recovery knows which frames count. Their decoders stay, and the catalog's encoder went. The inference of
+unrecorded forced operations stays too, without its catch-up state, because a directory that missed one at version 1 would otherwise delete its records.
+Only the stamp is converted, by one atomic replacement.
+
+`TestOlderClusterStopsForItsUpgrade` runs the procedure and both mistakes on the programs of v0.1.0 and v0.2.0. The archive of v0.3.0 was last
+written at 44f84c64, and no format changed between that and ffa0747, apart from the temporary `*.run` files.

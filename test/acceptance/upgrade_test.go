@@ -137,7 +137,7 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 // and a Kafka group. It verifies and reads the logs at each mix of versions, after the rise of the cluster version, and
 // after a crash of all nodes.
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
-	const loadDuration, minLoadAfterRise = 90 * time.Second, 10 * time.Second
+	const loadDuration, minLoadAfterRise = 100 * time.Second, 10 * time.Second
 	releasedBinary := buildCommit(t, formerCommit)
 	cluster, environment := startClusterOf(t,
 		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: true})
@@ -171,7 +171,7 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	defer publishers.Wait()
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
 	requireExactDelivery := startKafkaLoad(t, cluster, loadDuration)
-	for _, node := range cluster.Nodes {
+	for index, node := range cluster.Nodes {
 		checkCluster(releasedBinary, ids.ClusterVersion3)
 		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
 		// also serves unary calls, which are not retried, while no node stops.
@@ -179,10 +179,14 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 			"--verify=false")
 		startBench(t, binaryPath, environment, "--log-prefix", "new-", "--logs", "5", "--duration", "2s", "--rate", "100")()
 		requireNoUnaryMiss()
-		node.Stop()
-		node.Command[0] = binaryPath
-		require.NoError(t, node.Start())
-		require.NoError(t, node.WaitUntilReady(t.Context()))
+		replaceBinary(t, node, binaryPath)
+		// Until the rise, a node can return to the former release.
+		if index == 2 {
+			checkCluster(binaryPath, ids.ClusterVersion3)
+			replaceBinary(t, cluster.Nodes[0], releasedBinary)
+			checkCluster(releasedBinary, ids.ClusterVersion3)
+			replaceBinary(t, cluster.Nodes[0], binaryPath)
+		}
 	}
 	checkCluster(binaryPath, ids.MaxClusterVersion)
 	t.Logf("the cluster version had risen after %v", time.Since(startTime))
@@ -202,6 +206,13 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 		require.NoError(t, node.Start())
 	}
 	checkCluster(binaryPath, ids.MaxClusterVersion)
+}
+
+func replaceBinary(t *testing.T, node *devcluster.Node, binary string) {
+	node.Stop()
+	node.Command[0] = binary
+	require.NoError(t, node.Start())
+	require.NoError(t, node.WaitUntilReady(t.Context()))
 }
 
 func waitUntilHealthy(t *testing.T, operator *client.Client, clusterVersion ids.ClusterVersion) {
