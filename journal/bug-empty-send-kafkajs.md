@@ -7,3 +7,4 @@
 - **No fix is possible in a broker:** the client sends nothing between the call and its result. Closing a topic's connections when it grows would not be enough, because the same
   happens for a partition that never existed.
 - **Test:** `TestResolvedKafkaJSSendToAnAddedPartitionIsStored`, an expected failure with the real client.
+- **Checked against cluster version 4:** the reason stands. No stored format or API of weir takes part in a call that sends nothing.

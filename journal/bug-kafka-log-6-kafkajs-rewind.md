@@ -33,3 +33,14 @@ The wrong guesses were that a retry has the records of its batch, and that a lat
 every record that may be retried, including those of the displacing batch.
 
 KafkaJS also makes duplicates that no broker can prevent. If a partition moves after its acknowledgement, the retry sends the batch again under the next sequence.
+
+## Checked against cluster version 4
+
+The omitted and repeated records are still decided in the client, so no format reaches them. The refusal of later sends was checked again:
+
+- The log now stores timestamps, but KafkaJS renews them in each attempt, so they do not tell a new batch from a retry.
+- A new state could hold a hash of every record, which answers the first case of the table within one partition. A record without a key is retried in another
+  partition, whose log has never seen it, and equal records are legitimate.
+- The refusal is the only sign that the application gets of the omitted records. Kafka accepts the later sends, and lost 11 or 12 records silently.
+
+Nothing was changed.

@@ -19,3 +19,9 @@ Member, generation and connection are equal too. So "80 fails, 500 succeeds, 80"
 
 - Apache Kafka was not tried.
 - **Test:** `TestRetriedCommitOverwritesNoLaterOne`, an expected failure, sends these three requests around an outage. With the real client, their order depends on timing.
+
+## Checked against cluster version 4
+
+A cursor now stores the commit's metadata. The application chooses that text and Kafka defines no order on it, so the three requests above are still those of a
+deliberate rewind. Storing offsets in the coordinator's log, as Kafka does, would only move the trigger from a partition's outage to the coordinator's.
+Nothing was changed.

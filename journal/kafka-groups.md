@@ -38,7 +38,7 @@ trims after the last. A group is split over several records, because `--max-appe
   removes a member whose connection ends before it has learned its ID, which needs no table of pending IDs.
 - Groups have no rights of their own. Requiring `cursor` on all of a group's topics keeps another team's token from joining,
   becoming the leader and assigning nothing.
-- A commit with metadata cannot be refused, because franz-go sends its member ID there by default.
+- A commit with metadata cannot be refused, because franz-go sends its member ID there by default. It was dropped until [cursors could store it](kafka-timestamps.md#metadata).
 
 ## Measurements
 

@@ -13,7 +13,7 @@ These were made by reasoning. The alternatives were not built, so they have no n
 partitions need two catalog deltas. Instead each partition's log records the topic's partition count, and the lowest new partition is
 created last. Counting consecutive names was rejected: deleting one log would silently move keys to other partitions.
 
-**Batches are converted, not stored.** Storing Kafka's bytes would keep the compression and the producer's timestamps, but the key index,
+**Batches are converted, not stored.** Storing Kafka's bytes would keep the compression, but the key index,
 every reader and the hashes would need a second format. One pass validates and measures a batch, and a second writes it straight into the
 entry once admission has accepted it. The uncompressed partitions of a request reach the shards in one call. A compressed one is
 submitted at once, so that a request never holds more than one decompressed batch.
@@ -26,6 +26,12 @@ first. weir accepts only 0. [kafka-duplicates.md](kafka-duplicates.md) has the r
 
 **Fetch reads all partitions in one task per shard,** and waits on one channel. A `Read` and a waiting goroutine for each partition
 would cost 667 of both per request at 2,000 partitions on three nodes.
+
+**Produce waits for the earlier requests of its connection.** The reader submitted each Produce at once, while other requests ran later in the writer. So a
+pipelined DeleteTopics, CreateTopics and Produce all succeeded, and the record went to the deleted topic. Running Produce in the writer too, as Kafka
+does, would cost one commit per request. Waiting only for changes of topics would still let ListOffsets and Fetch see a later append. The reader
+therefore waits for every earlier handler but Metadata's, which producers send between appends, and which neither changes nor observes one.
+20 appends between Metadata requests still take under five round trips (`request_order_test.go`).
 
 ## What failed
 

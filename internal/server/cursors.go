@@ -21,7 +21,7 @@ func (s *logService) SetCursor(
 		}
 		nextToken, err := updateCursor(ctx, localNode, node.CursorUpdate{
 			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
-			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer,
+			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,
 		})
 		return &weirv1.SetCursorResponse{FencingToken: nextToken}, err
 	}
@@ -73,6 +73,9 @@ func (s *logService) ListCursors(
 			return nil, err
 		}
 		cursors, err := localNode.ListCursors(ctx, log)
+		if request.Name != "" {
+			cursors = slices.DeleteFunc(cursors, func(cursor *weirv1.Cursor) bool { return cursor.Name != request.Name })
+		}
 		return &weirv1.ListCursorsResponse{Cursors: cursors}, err
 	}
 	return readFromLeader(ctx, s, newLeaderCall(s, weirv1.LogServiceClient.ListCursors, request, callLocal))

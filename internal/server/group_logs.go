@@ -37,7 +37,7 @@ func (g *GroupLogs) FindInternalLeader(ctx context.Context, name string) (ids.No
 
 // FetchCursor implements group.Logs.
 func (g *GroupLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error) {
-	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log.Name, LogId: uint64(log.ID)})
+	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log.Name, LogId: uint64(log.ID), Name: name})
 	if err != nil {
 		return nil, err
 	}
@@ -56,15 +56,15 @@ func (g *GroupLogs) FetchFirstOffset(ctx context.Context, log *catalog.Log) (uin
 
 // UpdateCursor implements group.Logs.
 func (g *GroupLogs) UpdateCursor(
-	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
+	ctx context.Context, log *catalog.Log, name string, value *weirv1.Cursor, token uint64,
 ) (err error) {
-	if offset == nil {
+	if value == nil {
 		request := &weirv1.DeleteCursorRequest{Log: log.Name, LogId: uint64(log.ID), Name: name, FencingToken: &token}
 		_, err = g.logs.DeleteCursor(ctx, request)
 	} else {
 		request := &weirv1.SetCursorRequest{
-			Log: log.Name, LogId: uint64(log.ID), Name: name, Offset: *offset, FencingToken: &token,
-			RecoveryGeneration: &generation,
+			Log: log.Name, LogId: uint64(log.ID), Name: name, Offset: value.Offset, FencingToken: &token,
+			RecoveryGeneration: &value.RecoveryGeneration, Metadata: value.Metadata,
 		}
 		_, err = g.logs.SetCursor(ctx, request)
 	}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -17,6 +19,9 @@ func checkRequestStrings(request any) error {
 	case *weirv1.AppendRequest:
 		// Header keys are data, which no error quotes.
 		return checkStringSize("log", typed.Log)
+	case *weirv1.SetCursorRequest:
+		// No error quotes the metadata, which has a limit of its own.
+		return cmp.Or(checkStringSize("log", typed.Log), checkStringSize("name", typed.Name))
 	case *weirv1.GetRoutesRequest:
 		return nil // Its handler refuses each name by itself.
 	case proto.Message:

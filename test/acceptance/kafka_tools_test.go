@@ -74,3 +74,12 @@ func TestKafkaConsumerGroupTool(t *testing.T) {
 	require.Empty(t, runGroupTool("--list"))
 	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
 }
+
+func TestKafkaStreamsEmitsEachBackfilledWindowOnce(t *testing.T) {
+	runner := startKafkaCluster(t)
+	runner.requireSuccess(binaryPath, "log", "create", "payments.events", "payments.windows")
+	directory := t.TempDir()
+	runner.requireSuccess("mvn", "-q", "-f", "streams-pom.xml", "dependency:copy-dependencies", "-DoutputDirectory="+directory)
+	output := runner.requireSuccess("timeout", "120", "java", "-cp", directory+"/*", "StreamsWindows.java", t.TempDir())
+	require.Equal(t, strings.Fields("0=60 1=60 2=60 3=60 4=60 5=60 6=60 7=60 8=60 9=60"), strings.Fields(output))
+}

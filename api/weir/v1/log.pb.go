@@ -1370,7 +1370,9 @@ type Cursor struct {
 	// The log's recovery generation, in which offset is valid. See ReadRequest.
 	RecoveryGeneration uint32 `protobuf:"varint,4,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
 	// Changes with every update, even one to the same offset. It is 0 if the last update was below cluster version 3.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	// See SetCursorRequest.
+	Metadata      string `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *Cursor) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
 type SetCursorRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1455,7 +1464,9 @@ type SetCursorRequest struct {
 	RecoveryGeneration *uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3,oneof" json:"recovery_generation,omitempty"`
 	// Optional. A repeat of its epoch and sequence returns the first result and changes nothing. It has no effect below
 	// cluster version 3.
-	Producer      *Producer `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
+	Producer *Producer `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
+	// Up to 4,096 bytes of text that is stored with offset, such as a Kafka commit's. It needs cluster version 4.
+	Metadata      string `protobuf:"bytes,8,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,6 +1548,13 @@ func (x *SetCursorRequest) GetProducer() *Producer {
 		return x.Producer
 	}
 	return nil
+}
+
+func (x *SetCursorRequest) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
 }
 
 type SetCursorResponse struct {
@@ -1693,7 +1711,9 @@ type ListCursorsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// See SetCursorRequest.
-	LogId         uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// If not empty, the response may omit the cursors with other names.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,6 +1760,13 @@ func (x *ListCursorsRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *ListCursorsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type ListCursorsResponse struct {
@@ -2474,14 +2501,15 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
 	"\x0e_before_offset\"D\n" +
 	"\x11LookupKeyResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\xa2\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\xbe\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vlag_records\x18\x03 \x01(\x04R\n" +
 	"lagRecords\x12/\n" +
 	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"\xa0\x02\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bmetadata\x18\x06 \x01(\tR\bmetadata\"\xbc\x02\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2489,7 +2517,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\rfencing_token\x18\x04 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x124\n" +
 	"\x13recovery_generation\x18\x06 \x01(\rH\x01R\x12recoveryGeneration\x88\x01\x01\x12-\n" +
-	"\bproducer\x18\a \x01(\v2\x11.weir.v1.ProducerR\bproducerB\x10\n" +
+	"\bproducer\x18\a \x01(\v2\x11.weir.v1.ProducerR\bproducer\x12\x1a\n" +
+	"\bmetadata\x18\b \x01(\tR\bmetadataB\x10\n" +
 	"\x0e_fencing_tokenB\x16\n" +
 	"\x14_recovery_generation\"8\n" +
 	"\x11SetCursorResponse\x12#\n" +
@@ -2499,10 +2528,11 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"S\n" +
 	"\x11GetCursorResponse\x12'\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x0f.weir.v1.CursorR\x06cursor\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"=\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"Q\n" +
 	"\x12ListCursorsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"@\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"@\n" +
 	"\x13ListCursorsResponse\x12)\n" +
 	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"\xbd\x01\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +

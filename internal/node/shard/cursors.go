@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -18,6 +19,8 @@ type CursorUpdate struct {
 	Name string
 	// Offset is nil to delete the cursor, which need not exist.
 	Offset *uint64
+	// Metadata is stored with Offset.
+	Metadata string
 	// FencingToken, if not nil, must be the cursor's current token.
 	FencingToken *uint64
 	// RecoveryGeneration, if not nil, is the one in which the caller obtained Offset.
@@ -31,6 +34,9 @@ func (set *Set) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, 
 	if len(update.Name) == 0 || len(update.Name) > sequencer.MaxCursorNameBytes {
 		return 0, newInvalidError("the cursor name has %d bytes, expected 1 to %d",
 			len(update.Name), sequencer.MaxCursorNameBytes)
+	}
+	if err := set.checkCursorMetadata(update.Metadata); err != nil {
+		return 0, err
 	}
 	s := set.findShard(update.Log)
 	sink := make(resultChannel, 1)
@@ -50,6 +56,20 @@ func (set *Set) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, 
 	}
 	result, err := sink.waitForResult(ctx)
 	return result.RequestID, err
+}
+
+func (set *Set) checkCursorMetadata(metadata string) error {
+	switch {
+	case len(metadata) > sequencer.MaxCursorMetadataBytes:
+		return newInvalidError("the cursor's metadata has %d bytes, the limit is %d", len(metadata), sequencer.MaxCursorMetadataBytes)
+	case !utf8.ValidString(metadata):
+		return newInvalidError("the cursor's metadata is not valid UTF-8")
+	case metadata != "" && set.config.GetClusterVersion() < ids.ClusterVersion4:
+		// A Kafka coordinator may learn of that version first, so its client must retry.
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "a cursor's metadata needs cluster version %d", ids.ClusterVersion4)
+	default:
+		return nil
+	}
 }
 
 // proposeCursorUpdate checks the fencing token and proposes in one step, so that the log has the updates in the order
@@ -75,7 +95,12 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if s.set.config.GetClusterVersion() >= ids.ClusterVersion3 {
 		header = sequencer.Header{Producer: convertProducer(update.Producer), SetsRevision: true}
 	}
-	data := sequencer.EncodeCursorUpdate(update.Name, update.Offset, header)
+	var data []byte
+	if update.Offset == nil {
+		data = sequencer.EncodeCursorUpdate(update.Name, nil, header)
+	} else {
+		data = sequencer.EncodeSetCursorWithMetadata(update.Name, *update.Offset, update.Metadata, header)
+	}
 	reservation, isAdmitted := s.set.admitCommand(owner.startTime, update.Log, len(data))
 	if !isAdmitted {
 		return errOverloaded
@@ -93,7 +118,7 @@ func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Curso
 		for name, offset := range r.Cursors() {
 			cursors = append(cursors, &weirv1.Cursor{
 				Name: name, Offset: offset, LagRecords: nextOffset - offset, RecoveryGeneration: generation,
-				Revision: r.CursorRevision(name),
+				Revision: r.CursorRevision(name), Metadata: r.CursorMetadata(name),
 			})
 		}
 	}); err != nil {

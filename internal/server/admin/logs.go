@@ -156,6 +156,9 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 func placeLogs(
 	state *catalog.State, names []string, replicaCount int, settings catalog.Settings, reachable map[ids.NodeID]bool,
 ) ([]catalog.Log, error) {
+	if err := state.RequireClusterVersion("kafka_log_append_time", ids.ClusterVersion4); err != nil && settings.UsesLogAppendTime {
+		return nil, err
+	}
 	isStaying := func(id ids.NodeID) bool { return !state.Node(id).IsLeaving() }
 	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && reachable[id] }
 	isEligible := isPreferred

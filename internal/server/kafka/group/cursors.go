@@ -28,6 +28,8 @@ type partitionCursor struct {
 	log *catalog.Log
 	// offset is nil for a cursor that does not exist or is to be deleted.
 	offset *uint64
+	// metadata is the client's opaque text.
+	metadata string
 	// recoveryGeneration names the history to which offset belongs.
 	recoveryGeneration uint32
 	// revision is that of a fetched cursor; see weirv1.Cursor.
@@ -114,6 +116,7 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 			cursor.offset = new(stored.Offset)
 			cursor.recoveryGeneration = stored.RecoveryGeneration
 			cursor.revision = stored.Revision
+			cursor.metadata = stored.Metadata
 		}
 		return err
 	})
@@ -166,7 +169,11 @@ func (s *Service) sendUpdate(ctx context.Context, name string, cursor *partition
 		ctx, cancel = context.WithTimeout(ctx, tokenTimeout)
 		defer cancel()
 	}
-	err := s.config.Logs.UpdateCursor(ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
+	var value *weirv1.Cursor
+	if cursor.offset != nil {
+		value = &weirv1.Cursor{Offset: *cursor.offset, RecoveryGeneration: cursor.recoveryGeneration, Metadata: cursor.metadata}
+	}
+	err := s.config.Logs.UpdateCursor(ctx, cursor.log, name, value, cursor.fencingToken)
 	if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
 		cursor.fencingToken = refusal.FencingToken
 		return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
@@ -22,7 +23,7 @@ type delayedTokenLogs struct {
 }
 
 func (l delayedTokenLogs) UpdateCursor(
-	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
+	ctx context.Context, log *catalog.Log, name string, value *weirv1.Cursor, token uint64,
 ) error {
 	if log.Name != testTopic+"-0" && token == 0 && (l.onlyLog == "" || l.onlyLog == log.Name) {
 		select {
@@ -33,7 +34,7 @@ func (l delayedTokenLogs) UpdateCursor(
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return l.Logs.UpdateCursor(ctx, log, name, offset, generation, token)
+	return l.Logs.UpdateCursor(ctx, log, name, value, token)
 }
 
 func listTwoPartitions(topic string) []*catalog.Log {

@@ -131,7 +131,7 @@ func (c *fakeCluster) FetchFirstOffset(context.Context, *catalog.Log) (uint64, u
 }
 
 func (c *fakeCluster) UpdateCursor(
-	_ context.Context, log *catalog.Log, name string, offset *uint64, _ uint32, token uint64,
+	_ context.Context, log *catalog.Log, name string, value *weirv1.Cursor, token uint64,
 ) error {
 	c.runBeforeWrite()
 	c.mutex.Lock()
@@ -141,7 +141,10 @@ func (c *fakeCluster) UpdateCursor(
 		return &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, FencingToken: current}
 	}
 	c.tokens[key]++
-	c.cursors[key] = offset
+	c.cursors[key] = nil
+	if value != nil {
+		c.cursors[key] = &value.Offset
+	}
 	return nil
 }
 
@@ -159,12 +162,12 @@ func (l partlyAvailableLogs) FetchCursor(ctx context.Context, log *catalog.Log, 
 }
 
 func (l partlyAvailableLogs) UpdateCursor(
-	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
+	ctx context.Context, log *catalog.Log, name string, value *weirv1.Cursor, token uint64,
 ) error {
 	if log.Name == l.unavailableLog {
 		return context.DeadlineExceeded
 	}
-	return l.Logs.UpdateCursor(ctx, log, name, offset, generation, token)
+	return l.Logs.UpdateCursor(ctx, log, name, value, token)
 }
 
 // fakeRights has every right on the logs whose names start with prefix.

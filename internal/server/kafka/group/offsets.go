@@ -7,11 +7,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
@@ -27,7 +30,7 @@ const storedOffset = -1000
 // firstUnstableOffsetVersion is the version of OffsetFetch that introduced UNSTABLE_OFFSET_COMMIT.
 const firstUnstableOffsetVersion = 7
 
-// OffsetCommit sets the group's cursors. A cursor has no metadata, so that is dropped.
+// OffsetCommit sets the group's cursors.
 func (s *Service) OffsetCommit(
 	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
 ) *kmsg.OffsetCommitResponse {
@@ -43,6 +46,9 @@ func (s *Service) OffsetCommit(
 			cursor.offset = new(uint64(partition.Offset))
 			if cursor.err == nil {
 				cursor.recoveryGeneration, cursor.err = findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
+			}
+			if cursor.err == nil {
+				cursor.metadata, cursor.err = s.convertMetadata(partition.Metadata)
 			}
 			if partition.Offset == earliestOffset {
 				earliestCursors = append(earliestCursors, cursor)
@@ -90,6 +96,19 @@ func (s *Service) OffsetCommit(
 	}
 	moveStoredOffsetToFront(response.Topics)
 	return response
+}
+
+// convertMetadata returns a commit's metadata as a cursor stores it. Kafka too replaces invalid UTF-8. Below
+// ids.ClusterVersion4 it is dropped, and not refused, because franz-go sends some by default.
+func (s *Service) convertMetadata(metadata *string) (string, error) {
+	if metadata == nil || s.config.Cluster.Catalog().ClusterVersion() < ids.ClusterVersion4 {
+		return "", nil
+	}
+	text := strings.ToValidUTF8(*metadata, string(utf8.RuneError))
+	if len(text) > sequencer.MaxCursorMetadataBytes {
+		return "", kerr.OffsetMetadataTooLarge
+	}
+	return text, nil
 }
 
 // moveStoredOffsetToFront keeps a partition's timeout from being the first result of a partial commit. franz-go takes
@@ -264,6 +283,7 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 	}
 	if err == nil && cursor.offset != nil {
 		result.Offset = int64(*cursor.offset)
+		result.Metadata = &cursor.metadata
 		result.LeaderEpoch = epoch.EncodeHistory(cursor.recoveryGeneration)
 	}
 	return result

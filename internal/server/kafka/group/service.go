@@ -40,11 +40,9 @@ type Logs interface {
 	FetchCursor(ctx context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error)
 	// FetchFirstOffset returns the offset of the oldest record, or the end of an empty log, and its recovery generation.
 	FetchFirstOffset(ctx context.Context, log *catalog.Log) (offset uint64, generation uint32, err error)
-	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
-	// generation is the recovery generation in which the client obtained offset.
-	UpdateCursor(
-		ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, fencingToken uint64,
-	) error
+	// UpdateCursor stores the offset and the metadata of value, or deletes the cursor if value is nil. See
+	// weirv1.SetCursorRequest for fencingToken and for the recovery generation of value.
+	UpdateCursor(ctx context.Context, log *catalog.Log, name string, value *weirv1.Cursor, fencingToken uint64) error
 }
 
 // Config holds a Service's dependencies and limits. All fields are required.

@@ -1,0 +1,63 @@
+# Producers' timestamps and commits' metadata
+
+## Problem
+
+weir replaced each Kafka timestamp by its own, and dropped each commit's metadata. Both were documented, but their effects were not, and no
+client reported an error. Flink and Kafka Streams put 600 backfilled events into one window instead of ten. Streams keeps its last emitted window
+in the metadata, so it emitted final results again after a restart. Carrying the time in the record worked only until the first repartition.
+
+## Where the timestamp is
+
+| Option | Verdict |
+|---|---|
+| In the frame's timestamp | Not built. Retention, the idempotency window and native reads by time need a time that never decreases, and a batch has many. |
+| In a reserved header | Not built. It collides with stored headers, and costs its name in every record. |
+| In each record, announced by a flag of the batch | Not built. The flag would have to travel through the payload, the entry cache, the frame, the archive and each reader. |
+| In each record, behind a form of the header count that no encoder emits | Chosen. A record without one is unchanged, so native appends pay nothing. |
+
+The unit is Kafka's millisecond. Nanoseconds end in 2262, and a producer that sends microseconds by mistake must still get its value back.
+
+**The first encoding was too large.** It stored each timestamp whole, in 8 bytes (7c911caa). Kafka stores differences, so a batch of small records that
+fitted `--max-append-bytes` on the wire could exceed it once converted, and franz-go does not split a refused batch. Every timestamp after a batch's
+first is now a difference, in 3 bytes or more (`TestFullBatchOfSmallRecordsFitsWithItsTimestamps`).
+
+**A retry's hash leaves the timestamps out,** because KafkaJS renews them in each attempt. It equals the former hash for a batch without any, so a
+retry is also recognized across the upgrade or a change of `message.timestamp.type`.
+
+`LogAppendTime` stores no producer's timestamp. Each record therefore keeps the type with which it was written, as in Kafka, and a fetch needs no setting.
+
+## Timestamps in the far future
+
+An idempotent batch more than an hour ahead was refused, although the topic claimed to ignore its timestamp. The refusal protected the
+[bound of the evicted producers](kafka-duplicates.md): one such timestamp in it makes every older producer's new records look like retries.
+
+| Option | Verdict |
+|---|---|
+| Keep refusing it under `CreateTime`, as Kafka 4 does by default | Rejected. weir has no setting to widen that limit. |
+| Limit the timestamp in the bound to an hour after the append | Rejected on paper. The limit moves with the clock, so a later retry exceeds it and is stored again. |
+| A second bound, with a range of IDs, for the producers that were over an hour ahead | Chosen. It takes four integers of state per log. |
+
+A log that is salvaged without a checkpoint no longer has any bound on those timestamps. It refuses the earlier producers until they restart, instead of for an hour.
+
+## Metadata
+
+It is stored in the cursor, in the entry that sets the offset, so the two cannot differ after any fault. Keeping it in the group's log would have needed two
+commits. An update without metadata clears it, since it described the former offset. A partition can have 1 MiB of it, so OffsetFetch now asks for one
+cursor by name instead of receiving all. The first test with 4,096 bytes failed only at a coordinator that did not lead the partition: forwarded calls met the
+limit of 1 KiB for names.
+
+## Results
+
+`test/acceptance/kafka/StreamsWindows.java` sends 600 events of the previous day, one per second of event time, in one burst. Streams 4.1.0 counts them in windows of
+a minute, emits on close, restarts cleanly after the ninth, and then gets an event that closes the tenth. It needs `topic.cleanup.policy=delete`, because weir has no compaction.
+Flink 2.2.0 read the same input through a bounded `KafkaSource` with monotonous watermarks into tumbling windows, once from the start and once from
+second 450 by `OffsetsInitializer.timestamp`. Each cell is one run, on three weir nodes or one broker.
+
+| Broker | Streams | Flink | Flink from second 450 |
+|---|---|---|---|
+| Apache Kafka 4.1.0 | Ten windows of 60 | Ten windows of 60 | 30, 60, 60 |
+| weir ffa0747 | Fails: its changelog needs `CreateTime` | One window of 600 | One window of 600 |
+| With timestamps alone (06bd5807) | Ten windows of 60, nine of them twice | Ten windows of 60 | 30, 60, 60 |
+| With metadata too | Ten windows of 60, each once | Ten windows of 60 | 30, 60, 60 |
+
+The Streams case takes 10 s, and is `TestKafkaStreamsEmitsEachBackfilledWindowOnce`.
