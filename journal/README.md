@@ -96,6 +96,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 ## Measurements
 
+- [Where the time goes on 60 machines](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [What the fixes of v0.3.0 cost](cost-of-the-fixes.md)
 - [Speed targets on one machine](speed-targets.md)

@@ -3,3 +3,58 @@
 **The question that one machine cannot answer.** On loopback a message is cheap and the nodes share one disk, so a profile there misleads. At full size, with TLS
 and a key on each append: how far is an append from the hardware's floor, what do the machines do meanwhile, which are last, and at what load and number of publishers does it break?
 The answer needs 60 two-core machines, and 10 eight-core ones for the publishers.
+
+## Method
+
+The set-up is that of [cluster-tests.md](../docs/cluster-tests.md): three zones, 2,000 logs of which a fifth have five replicas, 1 KiB, Zipf 0.8. Each column is
+**one run**, of 15 s of warm-up and 30 s measured. On every machine a script read `/proc/stat`, `/proc/diskstats`, the processes' CPU times and `/metrics` twice, 28 s apart; three
+nodes also gave a CPU profile. The network is a user-space tunnel, so a packet costs far more than on real hardware. A triple "a, b, c" is the median
+machine, the 90th percentile and the last one.
+
+**The limits.** Latency: `scale floor`, which makes an append's two round trips and one fsync on the idle machines, had a p50 of 5.9 ms and a p99 of 11.8 ms. An idle machine wakes
+slowly, so a loaded one can be below that. CPU time is calculated from [the costs of these machines](cluster-roofline.md): 450 µs for a small exchange, 270 µs for an fsync and 46 µs for an
+append's bytes. A node needs one fsync and five peer exchanges every 10 ms, and one exchange for each append, because no publisher has two for one node in that time.
+
+## Commit ffa0747
+
+| Publishers; appends/s | 300; 40,000 | 300; 100,000 | 3,000; 100,000 |
+|---|---|---|---|
+| Missed | 0 | 0 | **89%** |
+| Read back | All | All | Not run |
+| p50; p99 in ms, beside the floor's 5.9; 11.8 | 5.0; 24.9 | 12.8; 155 | 577; the deadline |
+| Busy machine time per offered append; the limit, in µs | 1,700; 870 | 840; 650 | 880; 650 |
+| Of that, in the node's process | 620 | 320 | 410 |
+| **Phases, over the 60 machines, in ms** | | | |
+| Arrival at the leader to commit, p50 | 3.1, 3.7, 6.3 | 6.6, 14, 350 | 38, 66, 207 |
+| The same, p99 | 9.8, 17, 31 | 31, 106, 993 | 669, 1,117, 1,876 |
+| Group commit, p50 | 0.5, 0.7, 0.8 | 0.7, 1.1, 3.1 | 1.1, 2.7, 4.9 |
+| The same, p99 | 2.2, 3.9, 7.5 | 7.4, 20, 30 | 31, 82, 133 |
+| To the leader and back: the p50 less the median machine's commit | 1.9 | 6.1 | 539 |
+| **Share of the two cores, mean, in %** | | | |
+| Computing: the node's user time | 11 | 15 | 22 |
+| The node's system calls | 10 | 12 | 12 |
+| Sending: the tunnel | 12 | 15 | 18 |
+| Other kernel time, such as interrupts | 24 | 28 | 22 |
+| Idle during a disk request | 9 | 5 | 1 |
+| Idle, waiting for messages | 33 | 17 | 10 |
+| Stolen by the host; on the worst machine | 1; 13 | 8; 27 | 15; 22 |
+| **Per node** | | | |
+| Packets sent; group commits, per second | 2,840; 990 | 4,390; 740 | 6,550; 230 |
+| Time that the disk is busy | 21% | 22% | 12% |
+| Goroutines; elections in 28 s | 1,720; 0 | 1,720; 0.7 | 15,300; 52 |
+| The generators' idle time | 78% | 60% | 8% |
+
+**The machines are busy, and mostly with packets.** Four fifths of their busy time are the kernel and the tunnel, and follow the number of messages and fsyncs, not the bytes:
+an append costs 4.3 packets and 1.5 group commits at 40,000/s. The disks are never the limit.
+
+**Why the last ones were last.**
+
+- At 40,000/s, the two slowest had 13 and 11% steal. The third leads the busiest log, which alone is 3.3 times a node's share.
+- At 100,000/s that log is 5,600 appends/s, and its leader gave away 52 of its logs. Its commit p99 was 334 ms. The two slowest machines had p99s of a second, and had waited for others: one had lost
+  its links to three peers, and the other was rated degraded for its network, handed over all 39 logs and paused 15 replicas. No machine had failed. So the tail is the reaction to a
+  busy machine, and it is ten times the queueing that started it.
+- With 3,000 publishers, all machines were last. Misses began in the first second, with no fault. Unary calls (probes, lookups and reports) took 19% of the profile instead of 1%, and handshakes 7%, while the
+  WAL's writer fell from 21 to 5%. The generators were saturated by the same reactions. A run of 3,000 publishers at 40,000/s never began, because the generator's first append to each log timed out.
+
+**What stands in the way,** in order: the reactions of many publishers; then group commits and peer frames that are 7 to 10 times as frequent as a period of 10 ms needs; then one exchange per append. An entry node does not
+remove the last: at 60 nodes it has 28 appends a second for each leader, so it adds an exchange unless it waits.
