@@ -79,7 +79,7 @@ type Node struct {
 	recoveryMarks sync.Map
 
 	damagedLogs  chan ids.LogID
-	markRequests chan ids.LogID
+	trimSearches chan trimSearch
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -118,7 +118,7 @@ func Open(config Config) (*Node, error) {
 		fileSystem:   config.FS,
 		disk:         iosched.New(),
 		damagedLogs:  make(chan ids.LogID, repairQueueLength),
-		markRequests: make(chan ids.LogID, markQueueLength),
+		trimSearches: make(chan trimSearch, trimQueueLength),
 		pool:         credit.NewPool(config.deriveLimits()),
 		admission:    admission.NewShared(config.deriveLimits().UncommittedBytes),
 	}
@@ -257,7 +257,7 @@ func (n *Node) start() {
 	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.repairDamagedLogs)
 	n.background.Go(n.retryFailedRepairs)
-	n.background.Go(n.serveMarkRequests)
+	n.background.Go(n.serveTrimSearches)
 	n.background.Go(func() { n.repeat(healthInterval, n.resizeBudgets) })
 	if len(n.config.FormerDirectories) > 0 {
 		n.background.Go(n.scrubInheritedReplicas)

@@ -27,7 +27,7 @@ func (n *Node) newShardSet() *shard.Set {
 		ThreadCount:       n.config.ThreadCount,
 		GetClusterVersion: n.config.GetClusterVersion,
 		OnLeadership:      n.config.OnLeadership,
-		OnMarkGaps:        n.queueMarkRequest,
+		SearchTrim:        n.queueTrimSearch,
 		EntryCacheBytes:   n.pool.Limits().EntryCacheBytes,
 		StartTime:         n.startTime,
 	})

@@ -56,7 +56,9 @@ func (h *host) checkCommit() {
 		entry := h.written.getEntries(index - 1)[0]
 		if index > log.getCommitIndex() {
 			h.checkDurableOnQuorum(entry)
+			firstOffset := log.state.FirstOffset()
 			log.commitEntry(entry, h.core.Term())
+			h.checkSettings(log, firstOffset)
 			if index == commit && entry.Term != h.core.Term() {
 				h.failf("commit rule: replica=%v in term=%d committed index=%d of term=%d by counting",
 					h.member.id, h.core.Term(), index, entry.Term)

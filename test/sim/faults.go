@@ -18,6 +18,7 @@ var allFaults = []fault{
 	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk,
 	rollBackDisk, rollBackDiskWithoutTrace, damageLastWrite, damageLastWrite,
 	transferLeadership, changeMembership, changeMembership, deliverLateSnapshot, deliverLateSnapshot,
+	changeSettings, changeSettings,
 }
 
 // startFaults enables a random subset of the faults, so that some runs concentrate on a few of them.

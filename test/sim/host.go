@@ -14,10 +14,12 @@ import (
 
 // member is one replica across restarts.
 type member struct {
-	log  *logState
-	node *node
-	id   ids.ReplicaID
-	disk disk
+	// settings is what the node has fetched from the catalog.
+	settings replica.Settings
+	log      *logState
+	node     *node
+	id       ids.ReplicaID
+	disk     disk
 	// lostDisks holds the contents from before each rollback, which earlier acknowledgements vouched for.
 	lostDisks          []disk
 	isRollbackPossible bool
@@ -70,7 +72,7 @@ func (m *member) open() {
 	}
 	var err error
 	h.replica, err = replica.New(replica.Config{
-		Log: m.log.id, ID: m.id, Settings: m.log.settings, Seed: s.random.Uint64(),
+		Log: m.log.id, ID: m.id, Settings: m.settings, Seed: s.random.Uint64(),
 		Pool: m.node.pool, DeltaBuffer: &m.node.deltaBuffer, Cache: m.node.cache,
 		IsRollbackPossible: m.isRollbackPossible, VoteFloor: m.disk.voteFloor, RaftOptions: s.options,
 		// The faults spare a majority of the disks, so a unanimous election must lose nothing.
@@ -182,6 +184,7 @@ func (h *host) IsCongested(id ids.NodeID, _ bool) bool {
 }
 
 func (h *host) WriteEntries(entries []raft.Entry) uint64 {
+	h.checkPayloadVersions(entries)
 	if h.trace != nil {
 		last := entries[len(entries)-1]
 		h.logf("write log=%d replica=%v entries=%d..%d term=%d",
@@ -272,5 +275,3 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 }
 
 func (h *host) GetFirstStoredOffset() uint64 { return 0 }
-
-func (h *host) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -15,8 +15,10 @@ const controllerInterval = 100 * time.Millisecond
 // logState is one log: its history, its replicas, and the catalog's part in its membership.
 type logState struct {
 	oracle
-	id       ids.LogID
-	settings replica.Settings
+	id ids.LogID
+	// revisions holds each of the settings that the catalog has had, and newestRevision is the last that has committed.
+	revisions      []replica.Settings
+	newestRevision uint64
 	// members holds every replica that the log has had, indexed by generation-1.
 	members   []*member
 	target    []ids.ReplicaID
@@ -26,10 +28,8 @@ type logState struct {
 }
 
 func (s *simulation) createLog(id ids.LogID) {
-	log := &logState{id: id, settings: replica.Settings{KeyWindow: choose(s, time.Second, 5*time.Second), SegmentAge: 10 * time.Second}}
-	if s.drawBoolean(0.2) {
-		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
-	}
+	log := &logState{id: id}
+	s.addRevision(log)
 	for i := range log.producers {
 		log.producers[i] = sequencer.Producer{
 			ID: uint64(i + 1), Sequence: ids.FirstSequence, FirstUnacknowledged: ids.FirstSequence,
@@ -48,6 +48,7 @@ func (s *simulation) createLog(id ids.LogID) {
 
 func (log *logState) addMember(n *node) *member {
 	m := &member{log: log, node: n, id: ids.NewReplicaID(n.id, uint32(len(log.members)+1))}
+	m.fetchSettings()
 	log.members, n.members = append(log.members, m), append(n.members, m)
 	if n.isUp {
 		n.schedule(n.simulation.drawDuration(200*time.Millisecond), func() {

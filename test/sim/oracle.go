@@ -40,6 +40,7 @@ type oracle struct {
 	state     sequencer.State
 	applied   sequencer.AppliedState
 	keys      []sequencer.Key
+	frames    []storedFrame
 
 	written map[entryID]writtenEntry
 	leaders map[uint64]*host
@@ -75,7 +76,12 @@ func (o *oracle) commitEntry(entry raft.Entry, commitTerm uint64) {
 		next.configuration, _, _ = raft.DecodeConfiguration(entry.Data)
 	case raft.EntryClient, raft.EntryControl:
 		next.result = o.state.Sequence(entry.Index, entry.Term, entry.Data)
-		if effect := o.applied.Apply(entry.Index, entry.Term, entry.Data, next.result); effect.HasKey {
+		effect := o.applied.Apply(entry.Index, entry.Term, entry.Data, next.result)
+		if next.result.Outcome == sequencer.OutcomeStored {
+			end := sequencer.Boundary{Offset: o.applied.NextOffset(), TotalBytes: effect.TotalBytes, LogTime: effect.LogTime}
+			o.frames = append(o.frames, storedFrame{Boundary: end, index: entry.Index, isVersion2: effect.IsUpgraded})
+		}
+		if effect.HasKey {
 			o.keys = append(o.keys, effect.Key)
 		}
 	case raft.EntryNoop:

@@ -70,6 +70,7 @@ type simulation struct {
 	// untracedMembers are the replicas of rollBackDiskWithoutTrace that may not have caught up.
 	untracedMembers []*member
 
+	clusterVersion        ids.ClusterVersion
 	hasFaults, hasClients bool
 	enabledFaults         []fault
 	eventCount            int
@@ -93,6 +94,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}()
 	s.chooseParameters()
 	s.logf("%+v", s.parameters)
+	s.scheduleUpgrade()
 	s.createCluster()
 
 	s.hasFaults = true

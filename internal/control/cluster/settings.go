@@ -107,14 +107,8 @@ func (v *service) FindExpiredOffset(
 	if err != nil {
 		return nil, err
 	}
-	response := &clusterv1.FindExpiredOffsetResponse{}
-	err = s.node.InspectReplica(ctx, ids.LogID(request.LogId), true, func(r *replica.Replica) {
-		response.NextOffset = r.FindExpiredOffset(time.Duration(request.RetentionNanos))
-	})
-	if err != nil {
-		return nil, ConvertError(err)
-	}
-	return response, nil
+	offset, err := s.node.FindExpiredOffset(ctx, ids.LogID(request.LogId), time.Duration(request.RetentionNanos))
+	return &clusterv1.FindExpiredOffsetResponse{NextOffset: offset}, ConvertError(err)
 }
 
 // ConvertSettings returns a log's settings in their API form.

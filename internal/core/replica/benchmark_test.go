@@ -321,6 +321,8 @@ func BenchmarkAppendPath(b *testing.B) {
 	}
 }
 
+func (m *benchmarkMember) SearchTrim(sequencer.TrimSearch) {}
+
 func (m *benchmarkMember) GetFirstStoredOffset() uint64 { return 0 }
 
 func (m *benchmarkMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

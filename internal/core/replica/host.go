@@ -23,6 +23,8 @@ type Host interface {
 	ClusterVersion() ids.ClusterVersion
 	// GetFirstStoredOffset returns sequencer.Policy.FirstStoredOffset, or 0 if only applied trims remove records.
 	GetFirstStoredOffset() uint64
+	// SearchTrim asks the store for search, and answers with OnTrimSearched. The replica repeats an unanswered search.
+	SearchTrim(search sequencer.TrimSearch)
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
 	GetHealth(node ids.NodeID) health.Report
@@ -165,6 +167,4 @@ const (
 	// EventTrimDurable means that the trim to Position().FirstOffset is committed and locally durable. It may be far
 	// from being applied.
 	EventTrimDurable
-	// EventMarkGaps asks the host to answer BuildMarkRequest with InsertMarks.
-	EventMarkGaps
 )

@@ -15,6 +15,9 @@ const maintenanceInterval = time.Second
 // it has borrowed, and whether its store begins after the log.
 const maintenancePollInterval = 10 * time.Second
 
+// searchTimeout is the time after which a leader repeats a Host.SearchTrim.
+const searchTimeout = 5 * time.Second
+
 // maintenanceState is reset with each term. The zero value plans at once.
 type maintenanceState struct {
 	termStartTime, planTime time.Duration
@@ -32,7 +35,9 @@ type maintenanceState struct {
 	upgradeTime time.Duration
 	// windowStartTime is the start of the term or its last raise of the key window. Earlier keys may have any window.
 	windowStartTime time.Duration
-	markRequest     markRequestState
+	// lastSearch is the latest answer to Host.SearchTrim, and searchTime the earliest time of the next call.
+	lastSearch *sequencer.TrimSearchResult
+	searchTime time.Duration
 }
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
@@ -82,17 +87,29 @@ func (r *Replica) runMaintenance(now time.Duration) {
 	if r.host.GetFirstStoredOffset() > r.state.FirstOffset() || r.isBorrowingProducerMemory() {
 		m.planTime = min(m.planTime, now+maintenancePollInterval)
 	}
-	r.requestMarks(now)
+	if plan.Search != nil {
+		if now >= m.searchTime {
+			m.searchTime = now + searchTimeout
+			r.host.SearchTrim(*plan.Search)
+		}
+		m.planTime = min(m.planTime, m.searchTime)
+	}
 	if r.sequencedIndex >= m.proposedIndex {
 		r.scheduleTick(m.planTime)
 	}
+}
+
+// OnTrimSearched answers Host.SearchTrim.
+func (r *Replica) OnTrimSearched(result sequencer.TrimSearchResult) {
+	m := &r.maintenance
+	m.lastSearch, m.searchTime, m.planTime = &result, r.host.Now()+maintenanceInterval, 0
 }
 
 func (r *Replica) buildPolicy() sequencer.Policy {
 	return sequencer.Policy{
 		NeedsKeyMemory: r.maintenance.hasRefusedKey, ProducerQuotaBytes: r.computeProducerQuota(),
 		TermStartTime: r.maintenance.termStartTime, WallClock: r.host.WallClock(),
-		FirstStoredOffset: r.host.GetFirstStoredOffset(),
+		FirstStoredOffset: r.host.GetFirstStoredOffset(), LastSearch: r.maintenance.lastSearch,
 	}
 }
 
@@ -112,7 +129,7 @@ func (r *Replica) proposeControl(now time.Duration, data []byte) (isProposed boo
 }
 
 // FindExpiredOffset is sequencer.State.FindExpiredOffset on a leader.
-func (r *Replica) FindExpiredOffset(maxAge time.Duration) uint64 {
+func (r *Replica) FindExpiredOffset(maxAge time.Duration) (offset uint64, search sequencer.TrimSearch) {
 	return r.state.FindExpiredOffset(maxAge, r.core.Term(), r.host.Now())
 }
 

@@ -28,6 +28,8 @@ type testMember struct {
 	writeSequence uint64
 	durableTime   time.Duration
 	loadCount     int
+	// frames has the appends that the member has applied while the log had a retention.
+	frames []sequencer.Boundary
 
 	// applied holds the index, term and configuration of state.
 	applied   checkpoint.Checkpoint
@@ -210,7 +212,11 @@ func (m *testMember) finishTask() {
 		if entry.IsEvicted() {
 			entry.Data = m.entries[m.findPosition(entry.Index)].Data
 		}
-		if effect := m.state.Apply(entry.Index, entry.Term, entry.Data, entry.Result); effect.HasKey {
+		effect := m.state.Apply(entry.Index, entry.Term, entry.Data, entry.Result)
+		if effect.Records != nil && m.cluster.settings.Retention != (sequencer.Retention{}) {
+			m.frames = append(m.frames, sequencer.Boundary{Offset: m.state.NextOffset(), TotalBytes: effect.TotalBytes, LogTime: effect.LogTime})
+		}
+		if effect.HasKey {
 			m.keys = append(m.keys, effect.Key)
 		}
 		m.applied = checkpoint.Checkpoint{Index: entry.Index, Term: entry.Term, Configuration: task.Configuration}
@@ -264,6 +270,18 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 			m.writeRate = r.OnRecoveryProgress(progress)
 		})
 	}
+}
+
+func (m *testMember) SearchTrim(search sequencer.TrimSearch) {
+	result := sequencer.TrimSearchResult{Search: search}
+	for _, frame := range m.frames {
+		if search.MustKeep(frame) {
+			result.Next = frame
+			break
+		}
+		result.Last = frame
+	}
+	m.deliver(time.Millisecond, func(r *Replica) { r.OnTrimSearched(result) })
 }
 
 func (m *testMember) GetFirstStoredOffset() uint64 { return 0 }

@@ -49,7 +49,6 @@ func (r *Replica) SetSettings(settings Settings) {
 	r.settings = settings
 	r.maintenance.planTime = 0
 	r.maintenance.hasProposedSettings = false
-	r.maintenance.markRequest = markRequestState{}
 }
 
 // LogSettings returns the settings that the log's entries have made, and whether it has any.

@@ -25,7 +25,7 @@ func (l *testLog) salvage(earlier *AppliedState) {
 		IsUpgraded: len(l.frames) > 0, IsSegmentOpen: l.state.IsSegmentOpen(), HistoryNonce: l.state.HistoryNonce(),
 	}
 	if records.IsUpgraded {
-		records.LogTime = l.frames[len(l.frames)-1].logTime
+		records.LogTime = l.frames[len(l.frames)-1].LogTime
 	}
 	for _, key := range slices.Backward(l.keys) {
 		if !records.AddKey(key, l.keyWindow) {

@@ -8,6 +8,9 @@ import (
 // firstStampInterval is the result of computeStampInterval in a new term, unless the retention age is short.
 const firstStampInterval = time.Minute
 
+// stampsPerRetention divides a short retention age into the first stamp interval.
+const stampsPerRetention = 16
+
 // Policy is what a leader adds to the log's settings when it plans control entries.
 type Policy struct {
 	// NeedsKeyMemory asks for an entry as soon as the oldest key can expire, because refused appends expire none.
@@ -21,6 +24,8 @@ type Policy struct {
 	// FirstStoredOffset is where the leader's records begin. It exceeds the state's first offset if a forced recovery has
 	// lost the entry of a committed trim that a snapshot's source had announced.
 	FirstStoredOffset uint64
+	// LastSearch is nil, or the result of an earlier Maintenance.Search.
+	LastSearch *TrimSearchResult
 }
 
 // Maintenance is the next control entry that a leader must propose.
@@ -28,18 +33,24 @@ type Maintenance struct {
 	// Command is zero if nothing will become due without another append.
 	Command Command
 	Operand uint64
-	// MarkBytes is Boundary.Bytes of the mark that CommandInsertMarks adds at the offset Operand.
-	MarkBytes uint64
+	// TotalBytes is the size of the records below the offset Operand of a trim or a mark, or 0 if it is unknown.
+	TotalBytes uint64
 	// Delay is the time until the entry is due. The leader then plans again.
 	Delay time.Duration
+	// Search, if not nil, is due now. Its result belongs in Policy.LastSearch.
+	Search *TrimSearch
 }
 
 // EncodePayload returns the payload of the planned entry.
 func (m Maintenance) EncodePayload() []byte {
-	if m.Command == CommandInsertMarks {
-		return EncodeInsertMarks([]Boundary{{Offset: m.Operand, Bytes: m.MarkBytes}})
+	switch {
+	case m.Command == CommandInsertMarks:
+		return encodeInsertMark(m.Operand, m.TotalBytes)
+	case m.TotalBytes != 0:
+		return EncodeMeasuredTrim(m.Operand, m.TotalBytes)
+	default:
+		return EncodeControl(m.Command, m.Operand)
 	}
-	return EncodeControl(m.Command, m.Operand)
 }
 
 // maintenancePlanner selects the earliest of the control entries that a state needs.
@@ -49,6 +60,7 @@ type maintenancePlanner struct {
 	currentTime   time.Duration
 	stampInterval time.Duration
 	plan          Maintenance
+	search        *TrimSearch
 }
 
 // PlanMaintenance returns what the leader of term must propose to enforce policy and to free expired state.
@@ -56,7 +68,7 @@ type maintenancePlanner struct {
 func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
 	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now), stampInterval: s.computeStampInterval(policy)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
-	planner.planTrim(s.settings.Retention, policy.FirstStoredOffset)
+	planner.planTrim(policy)
 	if policy.NeedsKeyMemory {
 		planner.planOldestKeyExpiry()
 	}
@@ -67,6 +79,7 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 		planner.plan.Delay = 0
 	}
 	planner.planSeal(policy.WallClock)
+	planner.plan.Search = planner.search
 	return planner.plan
 }
 
@@ -75,9 +88,17 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 func (s *State) computeStampInterval(policy Policy) time.Duration {
 	interval := firstStampInterval
 	if maxAge := s.settings.Retention.MaxAge; maxAge > 0 {
-		interval = min(interval, max(maxAge/marksPerRetention, minMarkInterval))
+		interval = min(interval, max(maxAge/stampsPerRetention, time.Second))
 	}
 	return max(interval, s.stamp-policy.TermStartTime)
+}
+
+// computeCurrentTime returns the log time of an entry that the leader of term would stamp at now.
+func (s *State) computeCurrentTime(term uint64, now time.Duration) time.Duration {
+	if term != s.stampTerm {
+		return s.logTime
+	}
+	return s.logTime + max(now-s.stamp, 0)
 }
 
 // scheduleEntry plans an entry that advances log time to dueTime, unless an earlier one is planned.
@@ -86,47 +107,6 @@ func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
 	if delay := max(dueTime-p.currentTime, 0); p.plan.Command == 0 || delay < p.plan.Delay {
 		p.plan = Maintenance{Command: CommandAdvanceTime, Delay: delay}
 	}
-}
-
-func (p *maintenancePlanner) planTrim(retention Retention, firstStoredOffset uint64) {
-	trimLimit := p.getTrimLimit()
-	if p.keys.count > 0 && trimLimit < firstStoredOffset {
-		// The lost trim had passed these keys, so their window has ended. No snapshot could supply them.
-		p.plan = Maintenance{Command: CommandExpireKeys, Operand: firstStoredOffset}
-		return
-	}
-	if offset := min(firstStoredOffset, trimLimit); offset > p.firstOffset {
-		p.planExactTrim(offset)
-		return
-	}
-	for i := 0; i <= len(p.marks); i++ {
-		candidate := p.getMark(i)
-		if candidate.offset == p.firstOffset || candidate.offset > trimLimit {
-			return
-		}
-		beyondSize := retention.MaxBytes > 0 && p.end.bytes-candidate.bytes >= retention.MaxBytes
-		beyondAge := retention.MaxAge > 0 && p.currentTime-candidate.logTime >= retention.MaxAge
-		if !beyondSize && !beyondAge {
-			if retention.MaxAge > 0 {
-				p.scheduleEntry(candidate.logTime + retention.MaxAge)
-			}
-			return
-		}
-		p.plan = Maintenance{Command: CommandTrim, Operand: candidate.offset}
-	}
-}
-
-// planExactTrim plans the next step of a trim to offset, which need not be a mark. A trim to the following mark could remove
-// unexpired records, so it inserts one. The earlier marks go first, because removeDensestMark spares only the lowest.
-func (p *maintenancePlanner) planExactTrim(offset uint64) {
-	next := p.getMark(0)
-	if next.offset <= offset {
-		p.plan = Maintenance{Command: CommandTrim, Operand: offset}
-		return
-	}
-	// The size is an estimate. Retention compares only the sizes of later marks with its limit.
-	meanRecordBytes := (next.bytes - p.firstBytes) / (next.offset - p.firstOffset)
-	p.plan = Maintenance{Command: CommandInsertMarks, Operand: offset, MarkBytes: p.firstBytes + meanRecordBytes*(offset-p.firstOffset)}
 }
 
 func (p *maintenancePlanner) planOldestKeyExpiry() {

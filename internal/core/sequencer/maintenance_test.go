@@ -13,11 +13,12 @@ const day = 24 * time.Hour
 // runIdleTerm commits what a new leader plans within duration, and returns the number of those entries.
 func (l *testLog) runIdleTerm(duration time.Duration) (entryCount int) {
 	l.term++
+	l.lastSearch = nil
 	policy := Policy{TermStartTime: l.now}
 	endTime := l.now + duration
 	for {
 		policy.WallClock = l.wallClock + int64(l.now)
-		plan := l.state.PlanMaintenance(policy, l.term, l.now)
+		plan := l.planMaintenance(policy)
 		if plan.Command == 0 || l.now+plan.Delay >= endTime {
 			l.now = endTime
 			return entryCount
@@ -50,12 +51,16 @@ func TestIdleRecordsAndKeysExpireInShortTerms(t *testing.T) {
 
 func TestLeaderTrimsExactlyToItsFirstStoredOffset(t *testing.T) {
 	const recordCount = 300
-	for offset := uint64(1); offset <= recordCount; offset++ {
+	for number := range uint64(2 * recordCount) {
+		offset, isUpgraded := number/2+1, number%2 == 1
 		l := createTestLog(t)
 		for index := range recordCount {
 			l.commitAppend(Header{}, strings.Repeat("x", index%3*minMarkBytes))
 		}
 		require.Len(t, l.state.marks, maxMarks)
+		if isUpgraded {
+			l.beginHistory()
+		}
 		policy := Policy{FirstStoredOffset: offset}
 		for range 3 {
 			l.commitAppend(Header{}, "")
@@ -64,6 +69,7 @@ func TestLeaderTrimsExactlyToItsFirstStoredOffset(t *testing.T) {
 			}
 		}
 		require.Equal(t, offset, l.state.FirstOffset())
+		l.commit(EncodeSeal())
 		require.Zero(t, l.state.PlanMaintenance(policy, l.term, l.now))
 	}
 }

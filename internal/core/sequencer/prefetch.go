@@ -6,7 +6,7 @@ import "github.com/saltmarsh/weir/internal/sys/prefetch"
 func (s *State) PrefetchProducer() {
 	prefetch.Object(s.producers.get(s.producers.newest))
 	prefetch.Object(s.producers.recordProducers.get(s.producers.recordProducers.newest))
-	if len(s.marks) > 0 {
+	if !s.isUpgraded && len(s.marks) > 0 {
 		prefetch.Object(&s.marks[0])
 		prefetch.Object(&s.marks[len(s.marks)-1])
 	}

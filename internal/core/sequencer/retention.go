@@ -2,17 +2,7 @@ package sequencer
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
-)
-
-const (
-	// A mark is added whenever the retained size or age has grown by 1/marksPerRetention, which is
-	// therefore about how far a log can exceed its retention.
-	marksPerRetention = 16
-	maxMarks          = 48
-	minMarkBytes      = 4 << 10
-	minMarkInterval   = time.Second
 )
 
 // MaxDuration is the longest key window and retention age that take effect. Key expiries are 32 bits of seconds of log
@@ -36,83 +26,35 @@ type mark struct {
 	logTime time.Duration
 }
 
-// getMark returns the end of the log for the index after the last mark.
-func (s *logState) getMark(index int) mark {
-	if index == len(s.marks) {
-		return s.end
-	}
-	return s.marks[index]
-}
-
-// maybeAddMark runs before each append is stored.
-func (s *logState) maybeAddMark() {
-	if s.end.offset == s.firstOffset {
-		return
-	}
-	if len(s.marks) > 0 {
-		last := s.marks[len(s.marks)-1]
-		byteSpacing := max(s.RetainedBytes()/marksPerRetention, minMarkBytes)
-		timeSpacing := max((s.logTime-s.marks[0].logTime)/marksPerRetention, minMarkInterval)
-		if s.end.bytes-last.bytes < byteSpacing && s.logTime-last.logTime < timeSpacing {
-			return
-		}
-	}
-	s.addMark()
-}
-
-// addMark adds a mark at the log's end.
-func (s *logState) addMark() {
-	s.marks = append(s.marks, s.end)
-	if len(s.marks) > maxMarks {
-		s.removeDensestMark()
-	}
-}
-
-// removeDensestMark removes the mark whose neighbours are closest, relative to the total size and age.
-func (s *logState) removeDensestMark() {
-	const resolution = 1 << 16
-	first := s.marks[0]
-	last := s.marks[len(s.marks)-1]
-	byteUnit := (last.bytes-first.bytes)/resolution + 1
-	timeUnit := (last.logTime-first.logTime)/resolution + 1
-	densest := 1
-	smallestGap := ^uint64(0)
-	for i := 1; i < len(s.marks)-1; i++ {
-		before := s.marks[i-1]
-		after := s.marks[i+1]
-		if gap := max((after.bytes-before.bytes)/byteUnit, uint64((after.logTime-before.logTime)/timeUnit)); gap < smallestGap {
-			densest = i
-			smallestGap = gap
-		}
-	}
-	s.marks = slices.Delete(s.marks, densest, densest+1)
+// isBeyond reports whether r allows a trim to candidate in a log of totalBytes at logTime.
+func (r Retention) isBeyond(candidate mark, totalBytes uint64, logTime time.Duration) bool {
+	return (r.MaxBytes > 0 && candidate.bytes <= totalBytes && totalBytes-candidate.bytes >= r.MaxBytes) ||
+		(r.MaxAge > 0 && logTime-candidate.logTime >= r.MaxAge)
 }
 
 // executeTrim executes the CommandTrim in payload, which the live keys may have limited to offset.
 func (s *logState) executeTrim(payload *Payload, offset uint64) {
-	s.trim(offset)
-	isMeasured := payload.hasExtendedBody && len(payload.Body) == 8 && offset == payload.ExpectedOffset
-	if s.isUpgraded && isMeasured && offset > s.firstOffset && offset < s.end.offset {
-		s.firstOffset, s.firstBytes = offset, min(binary.LittleEndian.Uint64(payload.Body), s.end.bytes)
+	s.trimToMark(offset)
+	if !s.isUpgraded {
+		return
+	}
+	if offset > s.firstOffset && offset < s.end.offset {
+		totalBytes := s.estimateTotalBytes(offset)
+		if payload.hasExtendedBody && len(payload.Body) == 8 && offset == payload.ExpectedOffset {
+			totalBytes = min(binary.LittleEndian.Uint64(payload.Body), s.end.bytes)
+		}
+		s.firstOffset, s.firstBytes = offset, totalBytes
 	}
 	s.history.dropGapsBefore(s.firstOffset)
 	s.sealTrimmedSegment()
 }
 
-// trim advances the first offset to the highest mark that is not above offset.
-func (s *logState) trim(offset uint64) {
-	if offset >= s.end.offset {
-		s.firstOffset = s.end.offset
-		s.firstBytes = s.end.bytes
-		s.marks = nil
-		return
-	}
-	count := 0
-	for ; count < len(s.marks) && s.marks[count].offset <= offset; count++ {
-		s.firstOffset = s.marks[count].offset
-		s.firstBytes = s.marks[count].bytes
-	}
-	s.marks = slices.Delete(s.marks, 0, count)
+// estimateTotalBytes interpolates the size of the records below offset, which is between the first offset and the first
+// mark. Retention compares only measured sizes with its limit.
+func (s *logState) estimateTotalBytes(offset uint64) uint64 {
+	next := s.getMark(0)
+	meanRecordBytes := (next.bytes - min(s.firstBytes, next.bytes)) / (next.offset - s.firstOffset)
+	return s.firstBytes + meanRecordBytes*(offset-s.firstOffset)
 }
 
 // getTrimLimit returns the highest offset that a trim may reach. Keys are stored with their records, so

@@ -46,7 +46,7 @@ func (r *StoredRecords) AddKey(key Key, keyWindow time.Duration) (needsEarlierKe
 // exceed every former index of the log: all producers that began earlier count as evicted, so that no retry is stored twice.
 func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
 	state := &AppliedState{logState{
-		timestamp: records.Timestamp, firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
+		timestamp: records.Timestamp, firstOffset: records.FirstOffset, firstBytes: min(records.FirstBytes, records.TotalBytes),
 		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes},
 		producers: producerTable{evictedIndex: index},
 	}}

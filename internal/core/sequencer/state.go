@@ -96,7 +96,9 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 
 // storeRecords accounts for the records of an accepted append.
 func (s *logState) storeRecords(payload *Payload) Result {
-	s.maybeAddMark()
+	if !s.isUpgraded {
+		s.maybeAddMark()
+	}
 	s.skipToMinOffset()
 	s.timestamp = max(s.timestamp, payload.Timestamp)
 	result := Result{
@@ -162,8 +164,6 @@ func (s *logState) executeControl(term uint64, payload *Payload) {
 		s.keyCutoff.firstOffset = max(s.KeyFloor(), min(payload.ExpectedOffset, s.end.offset))
 	case command == CommandBeginHistory:
 		s.beginHistory(term, payload.Body)
-	case command == CommandInsertMarks:
-		s.insertMarks(payload.Body)
 	case !s.isUpgraded:
 		s.executeLegacyControl(payload)
 	case command == CommandSetSettings:
@@ -180,6 +180,8 @@ func (s *logState) executeLegacyControl(payload *Payload) {
 		s.shortenKeys(payload.ExpectedOffset)
 	case CommandExtendKeys:
 		s.extendKeys(payload.ExpectedOffset)
+	case CommandInsertMarks:
+		s.insertMarks(payload.Body)
 	default:
 	}
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const testKeyWindow = 10 * time.Second
@@ -31,7 +31,10 @@ type testLog struct {
 	segmentBytes uint64
 	// effect is that of the last entry, and frames has the end of each append since the upgrade entry.
 	effect Effect
-	frames []mark
+	frames []Boundary
+	// lastSearch is Policy.LastSearch, and searchCount the number of searches.
+	lastSearch  *TrimSearchResult
+	searchCount int
 }
 
 func createTestLog(t require.TestingT) *testLog {
@@ -47,7 +50,7 @@ func (l *testLog) commit(data []byte) Result {
 	result := l.state.Sequence(l.index, l.term, data)
 	l.effect = l.applied.Apply(l.index, l.term, data, result)
 	if l.effect.IsUpgraded && result.Outcome == OutcomeStored {
-		l.frames = append(l.frames, mark{offset: l.applied.NextOffset(), bytes: l.effect.TotalBytes, logTime: l.effect.LogTime})
+		l.frames = append(l.frames, Boundary{Offset: l.applied.NextOffset(), TotalBytes: l.effect.TotalBytes, LogTime: l.effect.LogTime})
 	}
 	if l.effect.HasKey {
 		key, err := DecodeKey(AppendKey(nil, &l.effect.Key))
@@ -210,80 +213,6 @@ func TestTrimKeepsRecordsOfLiveKeys(t *testing.T) {
 	l.restart()
 }
 
-func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
-	const recordCount, keptCount, interval = 30_000, 5000, 100 * time.Millisecond
-	body := string(make([]byte, 100))
-	for _, retention := range []Retention{{MaxBytes: keptCount * 100}, {MaxAge: keptCount * interval}} {
-		l := createUpgradedLog(t)
-		for count := uint64(1); count <= recordCount; count++ {
-			l.now += interval
-			l.commitAppend(Header{}, body)
-			// Retention begins only after the marks have been thinned.
-			if count < recordCount/2 {
-				continue
-			}
-			l.setRetention(retention)
-			if plan := l.state.PlanMaintenance(Policy{}, l.term, l.now); plan.Command == CommandTrim {
-				l.commit(EncodeTrim(plan.Operand))
-			}
-			retainedCount := count - l.state.FirstOffset()
-			if retainedCount < keptCount || retainedCount > keptCount*5/4 || len(l.state.marks) > maxMarks {
-				t.Fatalf("retention=%+v count=%d: retainedCount=%d markCount=%d",
-					retention, count, retainedCount, len(l.state.marks))
-			}
-		}
-		l.restart()
-	}
-}
-
-func TestLoweredRetentionIsNotExceededMuch(t *testing.T) {
-	const keptCount, valueBytes = 100, 10_000
-	body := string(make([]byte, valueBytes))
-	policy := Policy{}
-	// The excess after the first trim depends on the distance from the last mark.
-	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
-		l := createUpgradedLog(t)
-		for range recordCount {
-			l.commitAppend(Header{}, body)
-		}
-		l.setRetention(Retention{MaxBytes: keptCount * valueBytes})
-		l.commit(EncodeTrim(l.state.PlanMaintenance(policy, l.term, l.now).Operand))
-		var boundaries []Boundary
-		for _, gap := range l.state.FindMarkGaps(l.retention.MaxBytes) {
-			for size := gap.SpacingBytes; size < gap.KeptBytes+gap.SpacingBytes; size += gap.SpacingBytes {
-				offset := (gap.End.Bytes - size) / valueBytes
-				boundaries = append(boundaries, Boundary{Offset: offset, Bytes: offset * valueBytes})
-			}
-		}
-		l.commit(EncodeInsertMarks(boundaries))
-		l.restart()
-		l.commit(EncodeTrim(l.state.PlanMaintenance(policy, l.term, l.now).Operand))
-		retainedCount := recordCount - int(l.state.FirstOffset())
-		require.GreaterOrEqual(t, retainedCount, keptCount)
-		require.LessOrEqual(t, retainedCount, keptCount*5/4)
-	}
-}
-
-func TestLoweredAgeIsNotExceededMuch(t *testing.T) {
-	const keptCount = 100
-	maxRetainedCount := 0
-	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
-		l := createUpgradedLog(t)
-		for range recordCount {
-			l.now += time.Second
-			l.commitAppend(Header{}, "value")
-		}
-		l.setRetention(Retention{MaxAge: keptCount * time.Second})
-		plan := l.state.PlanMaintenance(Policy{}, l.term, l.now)
-		require.Equal(t, CommandTrim, plan.Command)
-		l.commit(EncodeTrim(plan.Operand))
-		retainedCount := recordCount - int(l.state.FirstOffset())
-		require.GreaterOrEqual(t, retainedCount, keptCount)
-		maxRetainedCount = max(maxRetainedCount, retainedCount)
-	}
-	knownbug.ExpectFailure(t, "storage-9", func(t require.TestingT) { require.LessOrEqual(t, maxRetainedCount, keptCount*5/4) })
-}
-
 func TestInsertedMarksStayOrderedAndBoundedAndExpireNothingEarly(t *testing.T) {
 	const recordCount, valueBytes = 2000, 100
 	rapid.Check(t, func(t *rapid.T) {
@@ -293,11 +222,13 @@ func TestInsertedMarksStayOrderedAndBoundedAndExpireNothingEarly(t *testing.T) {
 			l.now += time.Second
 		}
 		l.commit(EncodeTrim(rapid.Uint64Range(0, recordCount).Draw(t, "trimOffset")))
-		var boundaries []Boundary
+		data := EncodeControl(CommandInsertMarks, 0)
 		for _, offset := range rapid.SliceOfN(rapid.Uint64Range(0, recordCount+10), 100, 100).Draw(t, "offsets") {
-			boundaries = append(boundaries, Boundary{Offset: offset}, Boundary{Offset: offset, Bytes: offset * valueBytes})
+			for _, value := range []uint64{offset, 0, offset, offset * valueBytes} {
+				data = binary.LittleEndian.AppendUint64(data, value)
+			}
 		}
-		l.commit(EncodeInsertMarks(boundaries))
+		l.commit(data)
 		l.restart()
 		for index, current := range l.state.marks {
 			require.Greater(t, current.offset, l.state.FirstOffset())

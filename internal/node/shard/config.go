@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
@@ -29,8 +30,8 @@ type Config struct {
 	ThreadCount       int
 	GetClusterVersion func() ids.ClusterVersion
 	OnLeadership      func(ids.LogID)
-	// OnMarkGaps receives replica.EventMarkGaps. It must not block.
-	OnMarkGaps func(ids.LogID)
+	// SearchTrim is replica.Host.SearchTrim.
+	SearchTrim func(ids.LogID, sequencer.TrimSearch)
 	// EntryCacheBytes is the initial limit of all entry caches together.
 	EntryCacheBytes int64
 	// StartTime is the zero of the monotonic clock.

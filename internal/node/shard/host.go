@@ -78,6 +78,10 @@ func (h *HostedReplica) GetFirstStoredOffset() uint64 {
 	return h.shard.set.services.Engine.GetFirstStoredOffset(h.log)
 }
 
+func (h *HostedReplica) SearchTrim(search sequencer.TrimSearch) {
+	h.shard.set.config.SearchTrim(h.log, search)
+}
+
 func (h *HostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }
 
 func (h *HostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
@@ -160,8 +164,6 @@ func (h *HostedReplica) Notify(event replica.Event) {
 		if h.replica != nil {
 			h.shard.set.services.Engine.AnnounceTrim(h.log, h.replica.Position().FirstOffset)
 		}
-	case replica.EventMarkGaps:
-		h.shard.set.config.OnMarkGaps(h.log)
 	case replica.EventConfigurationChanged:
 	}
 }

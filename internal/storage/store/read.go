@@ -181,17 +181,3 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 	}
 	return Chunk{}, err
 }
-
-// VisitRecordSizes reads about len(buffer) bytes from position from, which is below limit. It calls visit with the first
-// offset and the length of Batch.Records of each frame, and returns their end.
-func (s *Store) VisitRecordSizes(from, limit Position, buffer []byte, visit func(offset uint64, recordBytes int)) (Position, error) {
-	v, err := s.getViewAt(from, limit)
-	if err != nil {
-		return from, err
-	}
-	_, end, _, err := v.readFramesInBulk(from, v.limit, buffer, func(start Position, f frame) bool {
-		visit(start.Offset, len(f.records()))
-		return true
-	})
-	return end, s.explainError(err, v)
-}

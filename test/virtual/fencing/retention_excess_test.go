@@ -71,3 +71,25 @@ func TestSizeLimitOfAnInheritedStoreRemovesNoRecordEarly(t *testing.T) {
 		f.requireKeptValueCount(unreplicatedLog)
 	})
 }
+
+func TestLoweredAgeTrimsExactly(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		// The records to keep follow the others by far less than a sixteenth of the log's age and size.
+		f.appendRepeatedly(testLog, 3*keptValueCount, 10*smallValueBytes)
+		time.Sleep(30 * time.Minute)
+		f.appendRepeatedly(testLog, 3, 1)
+		time.Sleep(40 * time.Second)
+		f.appendRepeatedly(testLog, keptValueCount, 1)
+		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(30_000))}
+		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), request)
+		require.ErrorContains(t, err, "removes about 304 of its 404 records")
+		request.Confirm = true
+		_, err = f.Admin().UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		page, err := f.FindLeader(testLog).Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
+		require.NoError(t, err)
+		require.EqualValues(t, keptValueCount, page.EndOffset-page.FirstOffset)
+	})
+}

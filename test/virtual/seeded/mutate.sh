@@ -64,14 +64,14 @@ check_mutation 'restore deletes a moved replica' control/reconciler/moves.go \
 	'if !r.Node.IsRollbackPossible() {' 'if r.isMoveDeferred = false; true {' restore-changed-cluster
 check_mutation 'forced deletion leaves no archive' control/reconciler/archive.go \
 	'tombstone != nil {' 'tombstone != nil && false {' force-deletion
-check_mutation 'retention removes young records' core/sequencer/maintenance.go \
-	'>= retention.MaxAge' '>= retention.MaxAge*9/10' 'change-retention|check-progress'
-check_mutation 'retention keeps too few bytes' core/sequencer/maintenance.go \
-	'>= retention.MaxBytes' '>= retention.MaxBytes*3/4' 'change-retention|check-progress'
+check_mutation 'retention removes young records' core/sequencer/retention.go \
+	'>= r.MaxAge' '>= r.MaxAge*9/10' 'change-retention|check-progress'
+check_mutation 'retention keeps too few bytes' core/sequencer/retention.go \
+	'>= r.MaxBytes' '>= r.MaxBytes*3/4' 'change-retention|check-progress'
 check_mutation 'lookup omits the newest record' storage/engine/read.go \
 	'From: v.firstOffset, Until: limit,' 'From: v.firstOffset, Until: limit - 1,' heal
-check_mutation 'removed retention stays in force' core/replica/replica.go 'r.settings = settings' \
-	'settings.Retention = cmp.Or(settings.Retention, r.settings.Retention); r.settings = settings' 'change-retention|check-progress'
+check_mutation 'removed retention stays in force' core/sequencer/settings.go 's.settings = settings' \
+	'settings.Retention = cmp.Or(settings.Retention, s.settings.Retention); s.settings = settings' 'change-retention|check-progress'
 check_mutation 'log time follows the wall clock' core/replica/admission.go \
 	'r.host.WallClock(), now,' 'r.host.WallClock(), now+time.Duration(r.host.WallClock()-time.Now().UnixNano()),' \
 	'step-clock|change-retention|check-progress'

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// trimQueueLength bounds the searches that wait for the store. A leader repeats a dropped one.
+const trimQueueLength = 1024
+
+type trimSearch struct {
+	log    ids.LogID
+	search sequencer.TrimSearch
+}
+
+// queueTrimSearch does not block.
+func (n *Node) queueTrimSearch(log ids.LogID, search sequencer.TrimSearch) {
+	select {
+	case n.trimSearches <- trimSearch{log: log, search: search}:
+	default:
+	}
+}
+
+func (n *Node) serveTrimSearches() {
+	for {
+		select {
+		case request := <-n.trimSearches:
+			result, err := n.searchTrim(n.ctx, request.log, request.search)
+			if hosted := n.FindReplica(request.log); hosted != nil && err == nil {
+				hosted.Post(func(r *replica.Replica) { r.OnTrimSearched(result) })
+			}
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) searchTrim(ctx context.Context, log ids.LogID, search sequencer.TrimSearch) (sequencer.TrimSearchResult, error) {
+	last, next, err := n.engine.FindBoundary(ctx, log, func(b store.Boundary) bool { return search.MustKeep(convertBoundary(b)) })
+	n.reportDamage(log, err)
+	return sequencer.TrimSearchResult{Search: search, Last: convertBoundary(last), Next: convertBoundary(next)}, err
+}
+
+func convertBoundary(b store.Boundary) sequencer.Boundary {
+	return sequencer.Boundary{Offset: b.Offset, TotalBytes: b.TotalBytes, LogTime: time.Duration(b.LogTime)}
+}
+
+// FindExpiredOffset returns the end of the records that are older than maxAge in log time, in a log that this node leads.
+func (n *Node) FindExpiredOffset(ctx context.Context, log ids.LogID, maxAge time.Duration) (offset uint64, err error) {
+	var search sequencer.TrimSearch
+	err = n.InspectReplica(ctx, log, true, func(r *replica.Replica) { offset, search = r.FindExpiredOffset(maxAge) })
+	if err != nil {
+		return 0, err
+	}
+	result, err := n.searchTrim(ctx, log, search)
+	return max(offset, result.Last.Offset), err
+}
