@@ -26,6 +26,13 @@ retry is also recognized across the upgrade or a change of `message.timestamp.ty
 
 `LogAppendTime` stores no producer's timestamp. Each record therefore keeps the type with which it was written, as in Kafka, and a fetch needs no setting.
 
+Parsing, converting and hashing a batch of 50 records took these times per record, in three runs each on one core of a busy machine:
+
+| Value | `LogAppendTime` | `CreateTime` | Added bytes |
+|---|---|---|---|
+| 100 B | 77, 81, 139 ns | 130, 146, 163 ns | 3.1 |
+| 1 KiB | 130, 174, 184 ns | 177, 178, 186 ns | 3.1 |
+
 ## Timestamps in the far future
 
 An idempotent batch more than an hour ahead was refused, although the topic claimed to ignore its timestamp. The refusal protected the

@@ -87,7 +87,7 @@ func parseTimestampType(state *catalog.State, value *string) (usesLogAppendTime 
 	case versionErr == nil:
 		return new(isSelected(logAppendTime)), nil
 	case isSelected(createTime):
-		return nil, fmt.Errorf("%v: %w", versionErr, kerr.InvalidConfig) //nolint:errorlint // Only kerr selects the code.
+		return nil, fmt.Errorf("%w: %w", versionErr, kerr.InvalidConfig)
 	default:
 		return nil, nil
 	}
