@@ -76,7 +76,6 @@ type Directory struct {
 	formerContentMutex iolock.Mutex
 	// keyFileLogs has the ids.LogID of each key file.
 	keyFileLogs sync.Map
-	runCopies   runCopyTable
 
 	mutex sync.Mutex
 	// unopened holds the segments of the stores that are on disk and not open, by log and generation.
@@ -104,7 +103,6 @@ func OpenDirectory(options Options) (*Directory, error) {
 		staging:  newStagingPool(options.BufferBytes),
 		spares:   recycledFilePool{fs: options.FS, path: options.Path},
 	}
-	d.runCopies.byLog = map[ids.LogID][]runCopy{}
 	d.writeback.scheduler = options.Scheduler
 	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex
@@ -115,9 +113,6 @@ func OpenDirectory(options Options) (*Directory, error) {
 		if !ok {
 			d.spares.adopt(fileName)
 			d.adoptKeyFile(fileName)
-			if err := d.adoptRunCopy(fileName); err != nil {
-				return nil, err
-			}
 			continue
 		}
 		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {

@@ -69,7 +69,8 @@ func (s *Store) writeRequest(pending *segment) error {
 	high = buffer.fillBlocks(staging)
 	last := staging[len(staging)-1]
 	err := s.directory.runScheduled(iosched.Apply, int(vfs.AlignUp(high)-low), func() error {
-		return pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)])
+		lastBlock := last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]
+		return pending.appendBlocks(staging, buffer.start, high, lastBlock, high == buffer.end)
 	})
 	if err != nil {
 		return err
@@ -87,16 +88,20 @@ func (s *Store) writeRequest(pending *segment) error {
 	return nil
 }
 
-// appendBlocks writes blocks, whose new bytes begin at fileOffset and end with the incomplete lastBlock. It requires
-// flushMutex.
-func (s *segment) appendBlocks(blocks [][]byte, fileOffset uint64, lastBlock []byte) error {
+// appendBlocks writes blocks, whose new bytes are those from fileOffset to endOffset and end with the incomplete lastBlock.
+// It requires flushMutex.
+func (s *segment) appendBlocks(blocks [][]byte, fileOffset, endOffset uint64, lastBlock []byte, isFrameEnd bool) error {
 	directory := s.store.directory
 	if s.expectedBytes > 0 {
 		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
-		if directory.spares.reuse(s.store.name.Log, s.data.path, s.expectedBytes) {
+		if s.isReused = directory.spares.reuse(s.store.name.Log, s.data.path, s.expectedBytes); s.isReused {
 			time.AfterFunc(oldContentLifetime, s.truncateOldContent)
 		}
 		s.expectedBytes = 0
+	}
+	blocks, err := s.fillPadding(blocks, endOffset, isFrameEnd)
+	if err != nil {
+		return err
 	}
 	if err := s.direct.write(func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
 )
@@ -93,13 +94,6 @@ func (f frame) end(start Position) Position {
 	return Position{Byte: start.Byte + uint64(len(f)), Offset: f.endOffset(), Timestamp: f.timestamp(), Hash: f.hash()}
 }
 
-// computeUnverifiedEnd is end for the header of a damaged frame. It keeps start.Timestamp, as a lower bound.
-func (f frame) computeUnverifiedEnd(start Position) Position {
-	return Position{
-		Byte: start.Byte + getFrameSize(f), Offset: start.Offset + uint64(f.recordCount()), Timestamp: start.Timestamp, Hash: f.hash(),
-	}
-}
-
 // getFrameSize returns the unverified size of the frame that begins buffer. If buffer is shorter than a
 // header, or the recorded size is, it returns the size of a header.
 func getFrameSize(buffer []byte) uint64 {
@@ -168,13 +162,17 @@ type frameVisitor func(start Position, f frame) bool
 
 // visitFrames removes the mask of fileSalt from the whole frames at the beginning of buffer, which begins at start, and
 // verifies and visits them. It returns the position of the first frame that is incomplete, invalid or refused by visit.
-// visit may be nil.
-func visitFrames(buffer []byte, start Position, fileSalt salt, visit frameVisitor) (end Position, stopped bool, err error) {
+// A frame that ends beyond maxOffset is invalid. visit may be nil.
+func visitFrames(
+	buffer []byte, start Position, fileSalt salt, maxOffset uint64, visit frameVisitor,
+) (end Position, stopped bool, err error) {
 	for getFrameSize(buffer) <= uint64(len(buffer)) {
 		f := getFirstFrame(buffer)
 		fileSalt.toggleMask(f, start.Byte)
 		if err := f.verify(start); err != nil {
 			return start, false, err
+		} else if f.endOffset() > maxOffset {
+			return start, false, fmt.Errorf("%w: frame ends at offset %d, expected at most %d", ErrCorrupt, f.endOffset(), maxOffset)
 		}
 		if visit != nil && !visit(start, f) {
 			return start, true, nil
@@ -190,7 +188,7 @@ func (c Chunk) Verify() (Position, error) {
 	if c.isVerified && c.End.Byte-c.Start.Byte == uint64(len(c.Frames)) {
 		return c.End, nil
 	}
-	end, _, err := visitFrames(c.Frames, c.Start, noSalt, nil)
+	end, _, err := visitFrames(c.Frames, c.Start, noSalt, math.MaxUint64, nil)
 	if err == nil && end.Byte-c.Start.Byte != uint64(len(c.Frames)) {
 		err = fmt.Errorf("%w: chunk ends inside the frame at stream byte %d", ErrCorrupt, end.Byte)
 	}

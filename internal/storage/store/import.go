@@ -44,10 +44,11 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.isClosed || chunk.Start != s.getActive().end || s.BufferedBytes() > 0 || len(s.unconnected) > 0 {
+	if s.isClosed || chunk.Start != s.getActive().end || s.BufferedBytes() > 0 || len(s.unconnected) > 0 ||
+		s.getActive().hasKeptBytes() {
 		return false, nil
 	}
-	sizeBytes, isSealed := measureSegmentFrames(chunk.Frames)
+	sizeBytes, isSealed := s.measureSegmentFrames(chunk.Frames)
 	if sizeBytes < len(chunk.Frames) {
 		return false, nil
 	}
@@ -85,6 +86,7 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 // requires flushMutex and an empty buffer.
 func (s *segment) appendInPlace(frames []byte) error {
 	start := s.buffer.start
+	end := start + uint64(len(frames))
 	prefixBytes := start - vfs.AlignDown(start)
 	edges := vfs.NewAlignedBuffer(2 * vfs.BlockBytes)
 	first := edges[:vfs.BlockBytes]
@@ -95,7 +97,6 @@ func (s *segment) appendInPlace(frames []byte) error {
 	frames = frames[copy(first[prefixBytes:], frames):]
 	wholeBytes := vfs.AlignDown(uint64(len(frames)))
 	suffixBytes := uint64(copy(last, frames[wholeBytes:]))
-	return s.appendBlocks([][]byte{
-		first, frames[:wholeBytes], last[:vfs.AlignUp(suffixBytes)],
-	}, start, last[:suffixBytes])
+	blocks := [][]byte{first, frames[:wholeBytes], last[:vfs.AlignUp(suffixBytes)]}
+	return s.appendBlocks(blocks, start, end, last[:suffixBytes], true)
 }

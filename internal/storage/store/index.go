@@ -55,8 +55,8 @@ type index struct {
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
 	annotations []byte
-	// gapStart is set by view.buildIndex.
-	gapStart Position
+	// holes has the damage that a rebuild has passed, whose keys and annotations are missing. No file holds such an index.
+	holes []hole
 	// decodedBytes is the total size of the blocks that addBlock has added.
 	decodedBytes uint64
 	// isSkipped marks the sections (see sealed.go) whose keys and annotations addBlock drops.
@@ -98,6 +98,8 @@ func (x *index) getBlockEnd(blockIndex int) Position {
 // the frame begins a block.
 func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame) (isBlockStart bool) {
 	isBlockStart = len(x.starts) == 0 || start.Byte-x.starts[len(x.starts)-1].Byte >= blockBytes
+	// The position after a hole is inexact.
+	isBlockStart = isBlockStart && (len(x.holes) == 0 || x.holes[len(x.holes)-1].End != start)
 	if isBlockStart {
 		x.addStart(start, blockSummary{first: f.progress(), maxEventTime: math.MinInt64})
 	}
@@ -114,6 +116,16 @@ func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame
 		x.annotations = append(append(x.annotations, byte(len(annotation))), annotation...)
 	}
 	return isBlockStart
+}
+
+// addHole continues x after h.
+func (x *index) addHole(h hole) {
+	if len(x.starts) == 0 {
+		x.addStart(h.Start, blockSummary{})
+	}
+	x.lastSummary.maxEventTime = math.MaxInt64
+	x.holes = append(x.holes, h)
+	x.end = h.End
 }
 
 // appendBlock appends the encoding of x to buffer: a header, starts, end, summaries, keys, annotations, a checksum.

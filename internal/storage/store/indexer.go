@@ -107,6 +107,8 @@ func (s *Store) writeBlock(active *segment) error {
 			rebuilt, err := active.loadRebuiltIndex(iosched.WAL, earlier.end, active.recentStart)
 			if err != nil {
 				return err
+			} else if len(rebuilt.holes) > 0 {
+				return active.newHoleError(rebuilt.holes[0])
 			}
 			if rebuilt.start != earlier.end {
 				earlier = &index{end: active.start}
@@ -143,10 +145,9 @@ func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *ind
 	return x
 }
 
-// buildIndex returns the index of an unsealed segment. On an error it lacks the frames from gapStart to recentStart.
+// buildIndex returns the index of an unsealed segment. On an error it lacks frames before recentStart.
 func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (*index, error) {
 	x, err := v.loadBlocks(class, v.recentStart, isNeeded)
-	x.gapStart = x.end
 	v.addRecentIndex(x)
 	return x, err
 }

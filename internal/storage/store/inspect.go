@@ -3,8 +3,6 @@ package store
 import (
 	"math"
 	"slices"
-
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // listUnopened returns the segments of a store that is not open, in stream order.
@@ -15,28 +13,28 @@ func (d *Directory) listUnopened(name Name) []segmentName {
 		func(a, b segmentName) bool { return a.start == b.start })
 }
 
-// FindExtent returns an extent for a store that is not open and whose checkpoint is lost. It ends early in the
-// last run of valid frames, so that a gap or an invalid frame before that run is damage and not the stream's end.
+// FindExtent returns the extent of a store that is not open and whose checkpoint is lost. It ends with the last frame that
+// is known to belong to the stream, so that a hole before that frame is damage and not the stream's end.
 func (d *Directory) FindExtent(name Name) (Extent, error) {
-	starts := d.listUnopened(name)
-	if len(starts) == 0 {
+	names := d.listUnopened(name)
+	if len(names) == 0 {
 		return Extent{}, ErrClosed
 	}
 	unopened := &Store{directory: d, name: name}
-	for _, start := range slices.Backward(starts) {
-		runs, err := unopened.listRuns(start, start.start)
+	var next Position
+	for _, segment := range slices.Backward(names) {
+		runs, err := unopened.listRuns(segment, segment.start, next)
 		if err != nil {
 			return Extent{}, err
-		} else if len(runs) == 0 {
-			continue
 		}
-		extent := Extent{Start: starts[0].start, End: start.start}
-		if last := runs[len(runs)-1]; last.Start != start.start {
-			extent.End, err = unopened.findFirstFrameEnd(last)
+		for _, run := range slices.Backward(runs) {
+			if run.IsVerified {
+				return Extent{Start: names[0].start, End: run.End}, nil
+			}
 		}
-		return extent, err
+		next = segment.start
 	}
-	return Extent{Start: starts[0].start, End: starts[0].start}, nil
+	return Extent{Start: names[0].start, End: names[0].start}, nil
 }
 
 // FindSealedExtent returns the extent of a store that is not open up to the end of its last sealed segment, which was
@@ -59,19 +57,13 @@ func (d *Directory) FindSealedExtent(name Name) (Extent, error) {
 }
 
 // HasDataAfter reports whether the files of a store that is not open show any write beyond stream byte endByte, other
-// than the padding of that block.
+// than padding and the old content of a reused file.
 func (d *Directory) HasDataAfter(name Name, endByte uint64) (bool, error) {
-	starts := d.listUnopened(name)
-	if len(starts) == 0 {
+	names := d.listUnopened(name)
+	if len(names) == 0 {
 		return false, nil
 	}
-	unopened := &Store{directory: d, name: name}
-	return unopened.hasDataAfter(starts[len(starts)-1], endByte)
-}
-
-// hasDataAfter is Directory.HasDataAfter for the last segment, which begins at lastStart.
-func (s *Store) hasDataAfter(lastStart segmentName, endByte uint64) (bool, error) {
-	last, fileEnd, err := s.openSegmentFile(lastStart)
+	last, fileEnd, err := (&Store{directory: d, name: name}).openSegmentFile(names[len(names)-1])
 	defer last.close()
 	if err != nil {
 		return false, err
@@ -80,22 +72,11 @@ func (s *Store) hasDataAfter(lastStart segmentName, endByte uint64) (bool, error
 	if last.start.Byte >= endByte || last.readBlocks(math.MaxUint64, func(int) bool { return false }).end.Byte > endByte {
 		return true, nil
 	}
-	fileOffset := endByte - last.start.Byte
-	if fileEnd-last.start.Byte > vfs.AlignUp(fileOffset) {
-		return true, nil
+	if hasBytes, err := last.hasBytesAfter(endByte, fileEnd); !hasBytes || err != nil {
+		return false, err
 	}
-	padding, err := last.data.readAt(make([]byte, vfs.AlignUp(fileOffset)-fileOffset), fileOffset)
-	return slices.ContainsFunc(padding, func(value byte) bool { return value != 0 }), err
-}
-
-// findFirstFrameEnd returns the end of the first frame of run, which is exact even if run.Start is not.
-func (s *Store) findFirstFrameEnd(run Run) (Position, error) {
-	current, _, err := s.openSegmentFile(run.segmentStart)
-	defer current.close()
-	if err != nil {
-		return Position{}, err
-	}
-	return current.scan(run.Start, run.End.Byte, func(start Position, _ frame) bool { return start == run.Start })
+	isEnd, err := last.endsWithMarkerAt(endByte, fileEnd)
+	return !isEnd, err
 }
 
 // Inspect is Open without any change to the files. The directory still lists the store as not open, and may open or

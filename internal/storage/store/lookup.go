@@ -52,19 +52,26 @@ func (v view) listCandidates(keys []keyEntry, keyHash uint32) (candidates []uint
 func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 	x, err := k.store.loadKeys(v, hashKey(k.key))
 	if err != nil {
-		return k.searchDamagedSegment(v, x, err)
+		return false, err
 	}
-	return k.searchKeys(v, x.keys, func() []Position { return k.store.loadStarts(v) })
+	// The keys of a hole are unknown, so only the later matches are certain.
+	last, hasHole := findLastHole(x.holes, k.From, v.limit)
+	candidates := v.listCandidates(x.keys, hashKey(k.key))
+	earlierCount, _ := slices.BinarySearch(candidates, last.End.Byte)
+	needsMore, err = k.searchCandidates(v, candidates[earlierCount:])
+	if needsMore && err == nil && hasHole {
+		return false, v.newHoleError(last)
+	}
+	return needsMore, err
 }
 
-// searchKeys is searchSegment for the given key entries and block starts of v.
-func (k *keySearch) searchKeys(v view, keys []keyEntry, listStarts func() []Position) (needsMore bool, err error) {
-	candidates := v.listCandidates(keys, hashKey(k.key))
+// searchCandidates is searchSegment for a result of listCandidates.
+func (k *keySearch) searchCandidates(v view, candidates []uint64) (needsMore bool, err error) {
 	if len(candidates) == 0 {
 		return true, nil
 	}
 	matched := new(v)
-	loadStarts := sync.OnceValue(listStarts)
+	loadStarts := sync.OnceValue(func() []Position { return k.store.loadStarts(v) })
 	if k.From > v.start.Offset {
 		// Damage in the expired blocks must not fail the lookup.
 		start := v.findScanStart(func(p Position) bool { return p.Offset > k.From }, loadStarts)
@@ -121,7 +128,7 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 	}
 	if query.Until < limit.Offset {
 		// Start at the end of the frame that holds the last selected offset.
-		start, _, err := s.seekRecord(query.Until-1, limit)
+		start, err := s.SeekOffset(query.Until-1, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -154,6 +161,7 @@ func (s *Store) loadKeys(v view, keyHash uint32) (*index, error) {
 	return s.loadIndex(iosched.ClientRead, v, getBucket(keyHash))
 }
 
+// findFrameEnd returns the end of the frame at start, or of a hole there that has no records.
 func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	v, err := s.getViewAt(start, limit)
 	if err != nil {
@@ -162,15 +170,16 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	end, err := v.scan(start, v.limit, func(p Position, _ frame) bool { return p == start })
 	if end != start {
 		return end, nil // Any error is that of the next frame.
+	} else if errors.Is(err, ErrCorrupt) {
+		if h, holeErr := v.findHole(start); holeErr == nil && !h.hasRecordsFrom(0) && h.End.Byte > start.Byte {
+			return h.End, nil
+		}
 	}
 	return end, s.explainError(err, v)
 }
 
 // scanFrames visits frames from the start of the run. Unlike segment.scan, it does not read ahead of the last candidate.
 func (r frameRun) scanFrames(visit frameVisitor) error {
-	if err := r.view.store.checkFirstFrames(Position{Byte: r.candidates[0]}); err != nil {
-		return err
-	}
 	buffer := scanBuffers.Get().(*[scanBufferSize]byte)
 	defer scanBuffers.Put(buffer)
 	lastByte := r.candidates[len(r.candidates)-1]
@@ -180,9 +189,9 @@ func (r frameRun) scanFrames(visit frameVisitor) error {
 		if errors.Is(err, ErrCorrupt) {
 			// Damage to frames without the key does not affect the result.
 			nextIndex, _ := slices.BinarySearch(r.candidates, end.Byte)
-			start, found := r.view.findLinkedRun(end)
-			if found && nextIndex < len(r.candidates) && start.Byte <= r.candidates[nextIndex] {
-				end, err = start, nil
+			h, holeErr := r.view.findHole(end)
+			if holeErr == nil && nextIndex < len(r.candidates) && h.End.Byte <= r.candidates[nextIndex] {
+				end, err = h.End, nil
 			}
 		}
 		if isStopped || err != nil {

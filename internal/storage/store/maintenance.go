@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -17,7 +18,8 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 	active := s.getActive()
 	isWorthwhile := firstOffset >= active.end.Offset ||
 		(!active.salt.hasVersion2() && active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes)
-	if firstOffset > active.start.Offset && isWorthwhile && !s.isClosed {
+	// Without a checkpoint, the frames beyond the end may be the only copy, and need not have expired.
+	if firstOffset > active.start.Offset && isWorthwhile && !s.isClosed && (!s.hadNoCheckpoint || !active.hasKeptBytes()) {
 		s.beginSegment()
 	}
 	return s.segments[s.findSegment(func(p Position) bool { return p.Offset > firstOffset })].start
@@ -61,6 +63,11 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 	_, end, _, err := current.readFramesInBulk(from, current.limit, buffer, nil)
 	if err == nil && end.Byte == current.limit && end != current.end && end != limit {
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", current.data.path, ErrDiverged, end, current.end)
+	}
+	if rebuilt := current.rebuilt.Load(); rebuilt != nil && slices.ContainsFunc(rebuilt.holes, func(h hole) bool {
+		return Extent{Start: from, End: end}.Contains(h.Start)
+	}) {
+		current.repairCount.Add(1) // A read error has caused the hole.
 	}
 	s.mutex.Lock()
 	s.clearDamage(from.Byte, end.Byte)
@@ -130,7 +137,10 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	defer s.mutex.Unlock()
 	current.writeCount++
 	current.isDamaged = false
-	current.rebuiltSuffix.Store(nil)
+	current.repairCount.Add(1)
+	if chunk.Start.Byte == 0 && size > 0 {
+		s.firstFrameHash.Store(frame(chunk.Frames).hash())
+	}
 	s.readHints = nil
 	return size, nil
 }
@@ -138,7 +148,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 // findRepairEnd returns the end of the frames of chunk that replace damaged ones. It returns ErrDiverged if they reach
 // the end of the view at another position than the stored frames did.
 func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
-	end, _, err := visitFrames(chunk.Frames, chunk.Start, noSalt, func(start Position, _ frame) bool {
+	end, _, err := visitFrames(chunk.Frames, chunk.Start, noSalt, math.MaxUint64, func(start Position, _ frame) bool {
 		return start.Byte < v.limit && (start == chunk.Start || !v.hasIntactFrame(start))
 	})
 	switch {

@@ -30,8 +30,6 @@ type collector struct {
 	isFull  bool
 	// isBulk means that the query is large enough to bypass the page cache.
 	isBulk bool
-	// isAfterDamage means that the first position may have an inexact Timestamp, so it must not become a read hint.
-	isAfterDamage bool
 }
 
 // admitRecord reports whether the record at offset, of sizeBytes, is selected and fits. The caller then adds it.
@@ -85,11 +83,7 @@ func (s *Store) Read(query Query, limit Position) ([]record.Stored, error) {
 	if query.From >= result.Until {
 		return nil, nil
 	}
-	position, isAfterDamage, err := s.seekRecord(query.From, limit)
-	result.isAfterDamage = isAfterDamage
-	if err == nil {
-		err = s.checkFirstFrames(position)
-	}
+	position, err := s.SeekOffset(query.From, limit)
 	for err == nil && !result.isFull && position.Offset < result.Until {
 		position, err = s.collectRecords(&result, position, limit)
 	}
@@ -131,11 +125,16 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		recordErr = result.addFrame(f)
 		return recordErr == nil
 	})
-	if result.isBulk && result.isFull && len(result.records) > 0 && !result.isAfterDamage {
+	if result.isBulk && result.isFull && len(result.records) > 0 {
 		if result.records[len(result.records)-1].Offset+1 >= end.Offset {
 			last = end
 		}
 		s.addReadHint(last, v)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		if h, holeErr := v.findHole(end); holeErr == nil && !h.hasRecordsFrom(result.From) {
+			return h.End, nil
+		}
 	}
 	return end, s.explainError(errors.Join(recordErr, err), v)
 }
@@ -159,12 +158,6 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 		chunk.End = v.start
 		if v.start.Byte == v.limit {
 			return chunk, nil
-		}
-	}
-	// At any later position, the hash of from identifies the stream.
-	if chunk.Start.Byte == 0 {
-		if err := s.checkFirstFrames(chunk.Start); err != nil {
-			return Chunk{}, err
 		}
 	}
 	chunk.Frames, chunk.End, _, err = v.readFramesInBulk(chunk.Start, v.limit, buffer[:cap(buffer)], nil)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
@@ -11,12 +12,15 @@ import (
 // leaves a few MiB of those in each active segment, and damage to an index leaves a whole segment.
 type rebuiltIndex struct {
 	start, end Position
-	// block is the result of appendBlock. In segment.rebuiltSuffix, it may hold several.
+	// block is the result of appendBlock.
 	block []byte
+	// holes is valid while segment.repairCount equals repairCount.
+	holes       []hole
+	repairCount uint64
 }
 
 // loadBlocks returns the index up to limit, from the block file as far as that is valid and from the frames after
-// it, which it reads in class. On an error the index covers the frames before the damage.
+// it, which it reads in class. On an error the index ends early.
 func (s *segment) loadBlocks(class iosched.Class, limit Position, isNeeded func(section int) bool) (*index, error) {
 	x := s.readBlocks(limit.Byte, isNeeded)
 	if x.end == limit {
@@ -27,6 +31,7 @@ func (s *segment) loadBlocks(class iosched.Class, limit Position, isNeeded func(
 		x = s.readBlocks(s.start.Byte, isNeeded)
 	}
 	x.addBlock(rebuilt.block, rebuilt.end.Byte)
+	x.holes = rebuilt.holes
 	return x, err
 }
 
@@ -39,13 +44,18 @@ func (s *segment) loadRebuiltIndex(class iosched.Class, blocksEnd, limit Positio
 		defer s.rebuildMutex.Unlock()
 	}
 	rebuilt := s.rebuilt.Load()
-	if rebuilt != nil && rebuilt.end == limit && (rebuilt.start == blocksEnd || rebuilt.start == s.start) {
+	if rebuilt != nil && rebuilt.repairCount == s.repairCount.Load() && rebuilt.end == limit &&
+		(rebuilt.start == blocksEnd || rebuilt.start == s.start) {
 		return rebuilt, nil
 	}
 	rebuilt, err := s.indexFrames(class, blocksEnd, limit)
-	if err != nil && rebuilt.end == blocksEnd && blocksEnd != s.start {
+	hasNoFrameAtBlocksEnd := func(h hole) bool { return Extent(h).Contains(blocksEnd) || h.Start == blocksEnd }
+	if err == nil && blocksEnd != s.start && slices.ContainsFunc(rebuilt.holes, hasNoFrameAtBlocksEnd) {
 		// The blocks may describe frames of another history that a crash has lost.
-		rebuilt, err = s.indexFrames(class, s.start, limit)
+		var whole *rebuiltIndex
+		if whole, err = s.indexFrames(class, s.start, limit); !slices.ContainsFunc(whole.holes, hasNoFrameAtBlocksEnd) {
+			rebuilt = whole
+		}
 	}
 	if err == nil {
 		s.rebuilt.Store(rebuilt)
@@ -56,7 +66,8 @@ func (s *segment) loadRebuiltIndex(class iosched.Class, blocksEnd, limit Positio
 // indexFrames scans the frames in [from, limit). The error wraps ErrDiverged if valid frames pass limit.
 func (s *segment) indexFrames(class iosched.Class, from, limit Position) (*rebuiltIndex, error) {
 	directory := s.store.directory
-	x := &index{end: from}
+	x := &index{end: from, hasVersion2: s.salt.hasVersion2()}
+	repairCount := s.repairCount.Load()
 	var err error
 	for err == nil && x.end.Byte < limit.Byte {
 		stepEndByte := min(x.end.Byte+scanPrefetchBytes, limit.Byte)
@@ -65,6 +76,12 @@ func (s *segment) indexFrames(class iosched.Class, from, limit Position) (*rebui
 				x.addFrame(s.start.Byte, directory.options.BlockBytes, start, f)
 				return x.end.Byte < stepEndByte
 			})
+			if errors.Is(err, ErrCorrupt) {
+				var h hole
+				if h, err = s.findHoleBefore(x.end, limit); err == nil {
+					x.addHole(h)
+				}
+			}
 			return err
 		})
 	}
@@ -72,5 +89,5 @@ func (s *segment) indexFrames(class iosched.Class, from, limit Position) (*rebui
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v",
 			s.data.path, errors.Join(ErrCorrupt, ErrDiverged), x.end, limit)
 	}
-	return &rebuiltIndex{start: from, end: x.end, block: appendBlock(nil, x)}, err
+	return &rebuiltIndex{start: from, end: x.end, block: appendBlock(nil, x), holes: x.holes, repairCount: repairCount}, err
 }

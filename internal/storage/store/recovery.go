@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -25,11 +26,11 @@ func (s *Store) recoverSegments(durable Position, lastBlock []byte) error {
 			}
 		}
 		s.segments = all[: i+1 : i+1]
-		limit := uint64(math.MaxUint64)
+		var next Position
 		if hasSuccessor {
-			limit = all[i+1].start.Byte
+			next = all[i+1].start
 		}
-		if err := s.recoverActive(durable, limit, lastBlock); err != nil {
+		if err := s.recoverActive(durable, next, lastBlock); err != nil {
 			s.segments = all
 			return err
 		}
@@ -58,11 +59,14 @@ func (s *segment) endsSealedAt(end Position, fileEnd uint64) bool {
 	return err == nil && !hasFrame
 }
 
-// recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond
+// recoverActive finds the end of the last segment, at or before next unless that is zero. It reads only the frames beyond
 // durable and the import mark, so its cost does not depend on the segment's length. If the file does not reach
 // durable, or ends there and is sealed, it closes the segment there and begins another.
-func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) error {
+func (s *Store) recoverActive(durable, next Position, lastBlock []byte) error {
+	limit := cmp.Or(next.Byte, math.MaxUint64)
 	active := s.getActive()
+	active.isEndUnknown = true
+	defer func() { active.isEndUnknown = false }()
 	fileSize, err := active.data.getSize()
 	if err != nil {
 		return err
@@ -105,19 +109,8 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		active.end = marked
 		active.recentStart = marked
 	}
-	var hasSeal bool
-	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
-		tail := s.extendIndex(f, noSalt)
-		s.publishIndex(&tail)
-		if !s.isInspection {
-			s.maybeWriteBlock()
-		}
-		// The previous process may not have synced the frame.
-		active.writeCount++
-		hasSeal = f.kind() == kindSeal
-		return true
-	})
-	if err != nil && !errors.Is(err, ErrCorrupt) {
+	hasSeal, err := s.scanUnindexedFrames(next, fileEnd)
+	if err != nil {
 		return err
 	}
 	active.buffer = writeBuffer{start: active.end.Byte - active.start.Byte, end: active.end.Byte - active.start.Byte}
@@ -125,6 +118,39 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		s.beginSegment()
 	}
 	return nil
+}
+
+// scanUnindexedFrames extends the active segment over the valid frames after its end, and keeps any bytes after those.
+func (s *Store) scanUnindexedFrames(next Position, fileEnd uint64) (hasSeal bool, err error) {
+	active := s.getActive()
+	hasBytes, err := active.hasBytesAfter(active.end.Byte, fileEnd)
+	if !hasBytes || err != nil {
+		return false, err
+	}
+	isLinked := active.end.Byte > 0 || active.salt != noSalt || s.FirstFrameHash() != 0
+	if !isLinked {
+		isLinked, err = s.isFirstRunLinked(next)
+	}
+	if isLinked && err == nil {
+		_, err = active.scan(active.end, min(fileEnd, cmp.Or(next.Byte, fileEnd)), func(_ Position, f frame) bool {
+			tail := s.extendIndex(f, noSalt)
+			s.publishIndex(&tail)
+			if !s.isInspection {
+				s.maybeWriteBlock()
+			}
+			// The previous process may not have synced the frame.
+			active.writeCount++
+			hasSeal = f.kind() == kindSeal
+			return true
+		})
+	}
+	if err = ignoreCorrupt(err); err != nil {
+		return false, err
+	}
+	if hasBytes, err = active.hasBytesAfter(active.end.Byte, fileEnd); hasBytes {
+		active.keptBytes.Store(fileEnd - active.start.Byte)
+	}
+	return hasSeal, err
 }
 
 // checkHistory returns ErrDiverged if the file has valid frames that pass durable without containing it.

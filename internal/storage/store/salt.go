@@ -52,6 +52,11 @@ func selectSalt(log ids.LogID, start Position, f frame) salt {
 
 func (s salt) isConverted() bool { return s&originBits == originConversion }
 
+// canReplace reports whether a file with salt s can hold the frames for which selectSalt has returned selected.
+func (s salt) canReplace(selected salt) bool {
+	return s == selected || (s.isConverted() && selected == noSalt)
+}
+
 // hasVersion2 reports the version of all frames in the file.
 func (s salt) hasVersion2() bool { return s&originBits >= originHeader }
 

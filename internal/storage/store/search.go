@@ -4,7 +4,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sort"
 
@@ -93,13 +92,8 @@ func (s *Store) scanIntactFrames(from, limit Position, visit frameVisitor) error
 		if err != nil || from.Byte >= v.limit {
 			return err
 		}
-		end, err := v.scan(from, v.limit, visit)
-		if errors.Is(err, ErrCorrupt) {
-			var found bool
-			if from, found = v.findLinkedRun(end); !found {
-				from = v.end
-			}
-		} else if from = end; err != nil || end.Byte < v.limit {
+		from, err = v.scanAroundHoles(from, v.limit, func(hole) bool { return true }, visit)
+		if err != nil || from.Byte < v.limit {
 			return s.explainError(err, v)
 		}
 	}
@@ -132,8 +126,7 @@ func (s *Store) FindEventTime(eventTime int64, firstOffset uint64, limit Positio
 func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
 	x, err := v.store.loadIndex(iosched.ClientRead, v, summarySection)
 	if err != nil {
-		// Without an index, every frame is a candidate.
-		return v.scanEventTime(v.start, v.limit, eventTime, firstOffset)
+		return 0, false, err
 	}
 	for i, start := range x.starts {
 		end := x.getBlockEnd(i)
@@ -148,28 +141,17 @@ func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64,
 
 // scanEventTime passes only damage that has no record from firstOffset on.
 func (v view) scanEventTime(from Position, endByte uint64, eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
-	for {
-		from, err = v.scan(from, endByte, func(_ Position, f frame) bool {
-			offset = f.offset()
-			for records := record.NewIterator(f.records()); records.Next(); offset++ {
-				if found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime; found {
-					break
-				}
+	canSkip := func(h hole) bool { return !h.hasRecordsFrom(firstOffset) }
+	_, err = v.scanAroundHoles(from, endByte, canSkip, func(_ Position, f frame) bool {
+		offset = f.offset()
+		for records := record.NewIterator(f.records()); records.Next(); offset++ {
+			if found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime; found {
+				break
 			}
-			return !found
-		})
-		if found || !errors.Is(err, ErrCorrupt) {
-			return offset, found, err
 		}
-		next, isLinked := v.findLinkedRun(from)
-		if !isLinked {
-			next = v.end
-		}
-		if next.Offset > max(firstOffset, from.Offset) {
-			return 0, false, err
-		}
-		from = next
-	}
+		return !found
+	})
+	return offset, found, err
 }
 
 // ListOffsetPositions returns the retained frame boundaries up to limit whose Offset is offset, in stream order. A seal and

@@ -130,6 +130,7 @@ func (v view) findScanStart(past isPast, loadStarts func() []Position) Position 
 
 // seek returns the start of the first frame that ends past the target, or limit if there is none. The
 // result is the store's start if that is past the target itself. isExact recognises the result without its frame.
+// It passes the holes that end before the target, and fails at one that can hold it.
 func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (Position, error) {
 	if !past(limit) {
 		return limit, nil
@@ -142,51 +143,16 @@ func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (
 	if from.Byte < v.limit && isExact(from) {
 		return from, nil
 	}
-	position, err := v.scan(from, v.limit, func(start Position, f frame) bool { return !past(f.end(start)) })
+	position, err := v.scanAroundHoles(from, v.limit, func(h hole) bool { return !past(h.End) },
+		func(start Position, f frame) bool { return !past(f.end(start)) })
+	if errors.Is(err, ErrCorrupt) && isExact(position) {
+		return position, nil
+	}
 	return position, s.explainError(err, v)
 }
 
-// resumeSeek continues a seek that failed with damageErr at position invalid. It returns damageErr unless the target
-// provably follows the damage. The result's Timestamp is a lower bound if its frame is the first after the damage.
-func (s *Store) resumeSeek(invalid, limit Position, past isPast, damageErr error) (Position, error) {
-	v, err := s.getViewAt(invalid, limit)
-	if err != nil {
-		return invalid, err
-	}
-	runStart, found := v.findLinkedRun(invalid)
-	if !found {
-		return invalid, s.explainError(damageErr, v)
-	}
-	// No damaged frame ends after damageEnd, in offset or in time.
-	damageEnd := limit
-	target, err := v.scan(runStart, v.limit, func(start Position, f frame) bool {
-		if start == runStart {
-			damageEnd = start
-			damageEnd.Timestamp = f.timestamp()
-		}
-		return !past(f.end(start))
-	})
-	if past(damageEnd) {
-		return invalid, s.explainError(damageErr, v)
-	}
-	if errors.Is(err, ErrCorrupt) {
-		return s.resumeSeek(target, limit, past, err)
-	}
-	return target, s.explainError(err, v)
-}
-
-// seekRecord is SeekOffset, but passes damage. If isAfterDamage is true, position is a result of resumeSeek.
-func (s *Store) seekRecord(offset uint64, limit Position) (position Position, isAfterDamage bool, err error) {
-	position, err = s.SeekOffset(offset, limit)
-	if !errors.Is(err, ErrCorrupt) {
-		return position, false, err
-	}
-	position, err = s.resumeSeek(position, limit, func(p Position) bool { return p.Offset > offset }, err)
-	return position, true, err
-}
-
 // SeekOffset returns a position from which the first frame with records holds offset or follows its gap. It returns limit
-// if offset is not below that.
+// if offset is not below that. Directly after damage, only the result's Byte and Hash are exact.
 func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset }, func(p Position) bool { return p.Offset == offset })
 	if err == nil && position.Offset > offset {
@@ -223,13 +189,7 @@ func (s *Store) isBuffered(offset uint64) bool {
 // or limit.
 func (s *Store) SeekTime(timestamp int64, firstOffset uint64, limit Position) (Position, error) {
 	isMatch := func(p Position) bool { return p.Timestamp >= timestamp && p.Offset > firstOffset }
-	position, err := s.seek(limit, isMatch, func(Position) bool { return false })
-	if errors.Is(err, ErrCorrupt) {
-		return s.resumeSeek(position, limit, isMatch, err)
-	} else if err == nil && position != limit {
-		err = s.checkFirstFrames(position)
-	}
-	return position, err
+	return s.seek(limit, isMatch, func(Position) bool { return false })
 }
 
 // CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.
@@ -238,7 +198,8 @@ func (s *Store) CheckPosition(position Position) error {
 		func(p Position) bool { return p.Byte > position.Byte }, func(p Position) bool { return p.Byte == position.Byte })
 	if err == nil && actual.Byte > position.Byte {
 		err = fmt.Errorf("%w: position=%+v start=%+v", ErrTrimmed, position, actual)
-	} else if err == nil && actual != position {
+	} else if err == nil && (actual.Byte != position.Byte || actual.Hash != position.Hash) {
+		// The hash covers the other fields, which are inexact after a hole.
 		err = fmt.Errorf("%w: log=%d has position %+v, expected %+v", ErrDiverged, s.name.Log, actual, position)
 	}
 	return err
@@ -264,11 +225,12 @@ func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(vie
 }
 
 // ScanAnnotations calls visit for the annotations of the frames from firstOffset to limit, newest first,
-// until it returns false.
+// until it returns false. It fails when it reaches a damaged frame that no index covers.
 func (s *Store) ScanAnnotations(firstOffset uint64, limit Position, visit func(annotation []byte) bool) error {
 	return s.visitSegments(firstOffset, limit, func(v view) (bool, error) {
 		x, indexErr := s.loadIndex(iosched.WAL, v, annotationSection)
-		annotations, err := decodeAnnotations(x.annotations, firstOffset, limit.Offset)
+		last, hasHole := findLastHole(x.holes, firstOffset, v.limit)
+		annotations, err := decodeAnnotations(x.annotations, max(firstOffset, last.End.Offset), limit.Offset)
 		if err := errors.Join(indexErr, err); err != nil {
 			return false, err
 		}
@@ -276,6 +238,9 @@ func (s *Store) ScanAnnotations(firstOffset uint64, limit Position, visit func(a
 			if !visit(annotation) {
 				return false, nil
 			}
+		}
+		if hasHole {
+			return false, v.newHoleError(last)
 		}
 		return true, nil
 	})

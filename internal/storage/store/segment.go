@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,10 @@ type segment struct {
 	// mayHaveFile is false for a segment that this process has begun, which has no file while it is empty. Store.writeMutex
 	// guards it.
 	mayHaveFile bool
+	// isEndUnknown is true while Open searches for the end, and for a result of openSegmentFile.
+	isEndUnknown bool
+	// keptBytes is the size of a file that had bytes beyond the end of the stream. See beyond_end.go.
+	keptBytes atomic.Uint64
 	// data and direct are the same file. Frames are appended through direct, which bypasses the page cache.
 	data, direct   *file
 	blocks, sealed *file
@@ -56,6 +61,8 @@ type segment struct {
 	lastBlock []byte
 	// expectedBytes selects a spare file. It is zero for a segment that must not get one. Store.flushMutex guards it.
 	expectedBytes uint64
+	// isReused means that the file was a spare one. Store.flushMutex guards it.
+	isReused bool
 	// recent indexes the frames from recentStart to end, which the block file does not cover.
 	recent      index
 	recentStart Position
@@ -65,8 +72,10 @@ type segment struct {
 	// rebuilt is nil once a file covers its frames. rebuildMutex is held by the lookup that builds it.
 	rebuilt      atomic.Pointer[rebuiltIndex]
 	rebuildMutex iolock.Mutex
-	// rebuiltSuffix is nil, or takes the place of rebuilt for the frames after damage. See view.rebuildSuffix.
-	rebuiltSuffix atomic.Pointer[rebuiltIndex]
+	// repairCount invalidates the holes of rebuilt.
+	repairCount atomic.Uint64
+	// converted replaces s, and serves the readers that still have it.
+	converted atomic.Pointer[segment]
 	// hasUnsyncedIndex means that blocks or sealed was written since the segment last joined a SyncBatch.
 	hasUnsyncedIndex atomic.Bool
 
@@ -137,7 +146,9 @@ func (s *segment) readFrames(
 	available := limit - from.Byte
 	for buffer = buffer[:min(uint64(len(buffer)), available)]; ; {
 		data, err := s.readAt(buffer, from.Byte-s.start.Byte)
-		if err != nil {
+		if converted := s.converted.Load(); converted != nil {
+			return converted.readFrames(from, limit, buffer, visit)
+		} else if err != nil {
 			return nil, from, false, err
 		}
 		size := getFrameSize(data)
@@ -153,6 +164,27 @@ func (s *segment) readFrames(
 		}
 		buffer = make([]byte, size)
 	}
+}
+
+// visitStoredFrames is visitFrames for data that was read from s and holds at least one whole frame.
+func (s *segment) visitStoredFrames(data []byte, from Position, visit frameVisitor) (end Position, stopped bool, err error) {
+	if s.salt == noSalt && from.Byte == 0 {
+		if err := s.checkFirstFrame(getFirstFrame(data)); err != nil {
+			return from, false, fmt.Errorf("%s: %w", s.data.path, err)
+		}
+	}
+	// An older history may have continued the segment where this one has its seal, with the same salt and predecessor.
+	maxOffset := uint64(math.MaxUint64)
+	if s.salt.hasVersion2() && !s.isEndUnknown {
+		s.store.mutex.RLock()
+		maxOffset = s.end.Offset
+		s.store.mutex.RUnlock()
+	}
+	end, stopped, err = visitFrames(data, from, s.salt, maxOffset, visit)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", s.data.path, err)
+	}
+	return end, stopped, err
 }
 
 // scan visits the frames from position from to stream byte limit, and returns the position of the first

@@ -25,7 +25,8 @@ const (
 )
 
 // recycledFilePool keeps the files of trimmed segments for new ones. An overwrite needs no allocation and no discard,
-// which together cost more than the write itself. The old frames fail the hash chain of the new segment. A file stays
+// which together cost more than the write itself. The old frames fail the mask or the hash chain of the new segment.
+// A file stays
 // with its log, so that its old frames do not outlast the deletion of that log.
 type recycledFilePool struct {
 	fs   vfs.FS
@@ -159,6 +160,8 @@ func (s *segment) truncateOldContent() {
 	s.store.mutex.RLock()
 	writtenBytes := s.buffer.start
 	s.store.mutex.RUnlock()
+	s.isReused = false
+	s.keptBytes.Store(0)
 	_ = s.data.shrink(vfs.AlignUp(writtenBytes))
 }
 
@@ -197,7 +200,7 @@ func (s *segment) hasOnlyOldContentAfter(from Position) bool {
 	if err != nil || uint64(info.Size) <= vfs.AlignUp(from.Byte-s.start.Byte) {
 		return false
 	}
-	runs, err := s.store.listRuns(s.segmentName, from)
+	runs, err := s.store.listRuns(s.segmentName, from, from)
 	s.store.mutex.RLock()
 	defer s.store.mutex.RUnlock()
 	return err == nil && (len(runs) == 0 || runs[len(runs)-1].End.Byte <= s.end.Byte)

@@ -29,10 +29,8 @@ type Store struct {
 	name      Name
 	// isInspection marks a result of Directory.Inspect.
 	isInspection bool
-	// refusesUnlinkedFirstFrames is set by RefuseUnlinkedFirstFrames.
-	refusesUnlinkedFirstFrames bool
-	// runCopyPath is set only by newRunCopyReader.
-	runCopyPath string
+	// hadNoCheckpoint means that Open got an empty extent.
+	hadNoCheckpoint bool
 	// truncationTimer is nil, or that of scheduleTruncation.
 	truncationTimer *time.Timer
 
@@ -51,7 +49,7 @@ type Store struct {
 
 	// unmarkedImportBytes counts the bytes imported since the last planImportMark that found enough.
 	unmarkedImportBytes atomic.Uint64
-	// firstFrameHash comes from a checkpoint, or from the frame when it joins the stream. See first_frame.go.
+	// firstFrameHash comes from a checkpoint, or from the frame when it joins the stream. See unmasked.go.
 	firstFrameHash atomic.Uint64
 
 	// mutex is never held across I/O.
@@ -81,7 +79,7 @@ func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
 }
 
 func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte, firstFrameHash uint64) (*Store, error) {
-	s := &Store{directory: d, name: name}
+	s := &Store{directory: d, name: name, hadNoCheckpoint: extent.Start == extent.End}
 	s.firstFrameHash.Store(firstFrameHash)
 	if _, err := s.loadSegments(d.takeUnopened(name), extent, lastBlock); err != nil {
 		return nil, err

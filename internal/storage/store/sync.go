@@ -232,6 +232,9 @@ func (s *Store) seal(closed segmentVersion) {
 		return
 	}
 	x, err := v.buildIndex(iosched.WAL, nil)
+	if err == nil && len(x.holes) > 0 {
+		err = v.newHoleError(x.holes[0])
+	}
 	if err == nil {
 		// An earlier index may have unreadable blocks.
 		err = closed.sealed.shrink(0)

@@ -19,16 +19,6 @@ func (s *Store) beginSegment() {
 	s.marks = nil
 }
 
-// EndSegmentAt begins another segment if the active one has frames and ends at end. The index of the later frames then
-// does not depend on the earlier ones.
-func (s *Store) EndSegmentAt(end Position) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if active := s.getActive(); !s.isClosed && active.end == end && active.start != end {
-		s.beginSegment()
-	}
-}
-
 // Write adds the frames of chunk that the store lacks, and returns the chunk's end. It returns ErrCorrupt
 // for an invalid chunk, and ErrDiverged if the chunk does not connect to the stream or contradicts it.
 // It waits while the buffers are full, and fails while they cannot be written. After such an error, for example
@@ -67,17 +57,11 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 		return fmt.Errorf("%w: log=%d chunk reaches position %+v, store ends at %+v",
 			ErrDiverged, s.name.Log, start, storeEnd)
 	}
-	if len(frames) == 0 {
-		return nil
-	}
-	if err := s.removeUnconnected(); err != nil {
-		return err
-	}
 	for len(frames) > 0 {
 		if err := s.prepareSegment(getFirstFrame(frames)); err != nil {
 			return err
 		}
-		sizeBytes, isSealed := measureSegmentFrames(frames)
+		sizeBytes, isSealed := s.measureSegmentFrames(frames)
 		s.appendFrames(frames[:sizeBytes])
 		if isSealed {
 			s.beginSegment()
@@ -88,10 +72,15 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 }
 
 // measureSegmentFrames returns the size of the leading frames that share a segment, and whether the last of them seals it.
-func measureSegmentFrames(frames []byte) (sizeBytes int, isSealed bool) {
+// frames continue the stream. It requires writeMutex.
+func (s *Store) measureSegmentFrames(frames []byte) (sizeBytes int, isSealed bool) {
+	maxBytes := uint64(len(frames))
+	if len(s.unconnected) > 0 {
+		maxBytes = s.unconnected[0].start.Byte - s.getActive().end.Byte
+	}
 	for version := frame(frames).version(); sizeBytes < len(frames) && !isSealed; {
 		f := getFirstFrame(frames[sizeBytes:])
-		if sizeBytes > 0 && (f.kind() == kindHeader || f.version() != version) {
+		if sizeBytes > 0 && (f.kind() == kindHeader || f.version() != version || uint64(sizeBytes+len(f)) > maxBytes) {
 			break
 		}
 		sizeBytes += len(f)
@@ -102,9 +91,13 @@ func measureSegmentFrames(frames []byte) (sizeBytes int, isSealed bool) {
 
 // prepareSegment makes the active segment one that can hold next, the frame at its end. It requires writeMutex.
 func (s *Store) prepareSegment(next frame) error {
+	if isAdopted, err := s.adoptUnconnected(next); isAdopted || err != nil {
+		return err
+	}
 	active := s.getActive()
 	if active.end != active.start {
-		isFull := next.isVersion1() && (active.buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys)
+		isFull := next.isVersion1() && !active.hasKeptBytes() &&
+			(active.buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys)
 		if !isFull && next.kind() != kindHeader && next.isVersion1() != active.salt.hasVersion2() {
 			return nil
 		}
@@ -116,7 +109,7 @@ func (s *Store) prepareSegment(next frame) error {
 // renameEmptySegment gives the empty, active segment the salt that its first frame needs. It requires writeMutex.
 func (s *Store) renameEmptySegment(fileSalt salt) error {
 	empty := s.getActive()
-	if empty.salt == fileSalt || (empty.salt.isConverted() && fileSalt == noSalt) {
+	if empty.salt.canReplace(fileSalt) {
 		return nil
 	}
 	if empty.mayHaveFile {
@@ -154,8 +147,8 @@ func (s *Store) appendFrames(frames []byte) {
 	s.maybeWriteBlock()
 }
 
-// Truncate durably drops the frames after end, which must be a position on the stream. It is needed only
-// when streams diverge, after a log was recovered from a minority.
+// Truncate durably drops the frames after end, which must be a position on the stream, and all unlinked runs. It is
+// needed only when streams diverge, after a log was recovered from a minority.
 func (s *Store) Truncate(end Position) error { return s.truncate(end, func([]*segment) {}) }
 
 // truncate passes the dropped, closed segments to beforeRemoval, which may rename their files.
@@ -167,8 +160,13 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	if s.isClosed {
 		return ErrClosed
 	}
-	if err := s.removeUnconnected(); err != nil || end.Byte >= s.getActive().end.Byte {
+	if err := s.removeUnconnected(); err != nil {
 		return err
+	}
+	if last := s.getActive(); end.Byte >= last.end.Byte {
+		if end = last.end; !last.hasKeptBytes() {
+			return nil
+		}
 	}
 	s.flushMutex.Lock()
 	s.mutex.Lock()
@@ -185,6 +183,8 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	active.recentStart = end
 	active.isSealed = false
 	active.mayHaveFile = true
+	active.keptBytes.Store(0)
+	active.repairCount.Add(1)
 	active.isDamaged = false
 	active.lastBlock = nil
 	active.expectedBytes = 0
