@@ -62,22 +62,22 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 	return n.deleteReplica(origin.Log)
 }
 
-// archiveUnlinkedRecords copies the intact records that damage separates from the end of the local replica of log, before
+// archiveRunsAfterDamage copies the intact records that damage separates from the end of the local replica of log, before
 // a forced recovery uses their offsets again. The catalog needs no records.
-func (n *Node) archiveUnlinkedRecords(log ids.LogID, logName string, endOffset uint64) error {
+func (n *Node) archiveRunsAfterDamage(log ids.LogID, logName string, endOffset uint64) error {
 	if log == ids.CatalogLog {
 		return nil
 	}
-	records, err := n.engine.FindUnlinkedRecords(log, endOffset)
-	if err != nil || len(records.Extents()) == 0 {
+	runs, err := n.engine.FindRunsAfterDamage(log, endOffset)
+	if err != nil || len(runs) == 0 {
 		return err
 	}
 	origin := archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery, SharedOffset: endOffset}
-	id, err := n.archives.CopyUnlinked(origin, records)
+	id, err := n.archives.CopyRuns(origin, runs)
 	if err != nil {
 		return err
 	}
 	n.config.Logger.Warn("archived the intact records after the damage at which a recovered log ends; see 'weir archive'",
 		"archive", id, "log", logName, "damaged_offset", endOffset)
-	return n.engine.DiscardRunCopies(log)
+	return n.engine.DiscardRunsAfterDamage(log)
 }

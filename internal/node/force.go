@@ -108,7 +108,7 @@ func (n *Node) ForceSoleVoter(
 		return fmt.Errorf("%w: the records of log %q end at offset %d, before the planned offset %d; repeat the command",
 			catalog.ErrPrecondition, logName, endOffset, minOffset)
 	}
-	if err := n.archiveUnlinkedRecords(log, logName, endOffset); err != nil {
+	if err := n.archiveRunsAfterDamage(log, logName, endOffset); err != nil {
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
 	err = n.ModifyReplica(log, func(r *replica.Replica) {

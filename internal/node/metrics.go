@@ -45,6 +45,8 @@ func newMetrics(n *Node) *metrics {
 	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.",
 		n.packetLossPercent.Load)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
+	addGauge("weir_store_unconverted_bytes", "Stored bytes that still have the format of v0.3.0 or earlier.",
+		func() int64 { return int64(n.countUnconvertedBytes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "weir_wal_fsync_delay_seconds",
 		Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned.",

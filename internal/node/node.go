@@ -194,8 +194,6 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		OnFailure:    n.reportFailure,
 		OnDamage:     n.reportDamage,
 		Logger:       n.config.Logger,
-
-		GetClusterVersion: n.config.GetClusterVersion,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())
@@ -255,6 +253,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(n.scrubReplicas)
+	n.background.Go(n.convertStores)
 	n.background.Go(n.repairDamagedLogs)
 	n.background.Go(n.retryFailedRepairs)
 	n.background.Go(n.serveTrimSearches)

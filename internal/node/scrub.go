@@ -69,8 +69,7 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 }
 
 // AnnounceSourceTrim skips a log without a retention. The system trims its own logs once later records or a saved catalog
-// supersede the earlier ones, which a forced recovery of this replica would still need. Below ids.ClusterVersion3, such a
-// recovery could not repeat the trim; see sequencer.Policy.FirstStoredOffset.
+// supersede the earlier ones, which a forced recovery of this replica would still need.
 func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim) {
 	var hasRetention bool
 	err := s.node.InspectReplica(s.node.ctx, log, false, func(r *replica.Replica) { hasRetention = r.HasRetention() })

@@ -64,10 +64,9 @@ func checkSurvivor(t *testing.T, path, survivor string) {
 	}
 	c.requireEqualReplicas()
 	// Equal node IDs show that no node gave up its directory as damaged.
-	require.Equal(t, expected.Contents, c.readContents())
-	for name, log := range expected.Contents.Logs {
-		c.checkIndexes(name, log.Records)
-	}
+	c.requireContents(expected.Contents)
+	c.waitForConversion()
+	c.requireContents(expected.Contents)
 	for _, original := range expected.IdempotentAppends {
 		result, err := c.AppendBatch(c.ctx, original.Log, original.createBatch())
 		require.NoError(t, err)
@@ -88,6 +87,23 @@ func checkSurvivor(t *testing.T, path, survivor string) {
 		metrics, err := node.FetchHTTP(c.ctx, "/metrics")
 		require.NoError(t, err)
 		require.Contains(t, string(metrics), "\nweir_store_repaired_bytes_total 0\n", node.Name)
+	}
+}
+
+func (c *testCluster) requireContents(expected contents) {
+	require.Equal(c.t, expected, c.readContents())
+	for name, log := range expected.Logs {
+		c.checkIndexes(name, log.Records)
+	}
+}
+
+func (c *testCluster) waitForConversion() {
+	for _, node := range c.nodes {
+		waitUntil(c.t, func(t *assert.CollectT) {
+			metrics, err := node.FetchHTTP(c.ctx, "/metrics")
+			require.NoError(t, err)
+			require.Regexp(t, "\nweir_store_unconverted_bytes 0\n", string(metrics), node.Name)
+		})
 	}
 }
 

@@ -27,7 +27,6 @@ type Store interface {
 	AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim)
 	TrimImport(ctx context.Context, log ids.LogID, firstOffset uint64) error
 	DiscardImport(log ids.LogID) error
-	ReleaseUnlinkedFrames(log ids.LogID) error
 	Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error
 }
 

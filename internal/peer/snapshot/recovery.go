@@ -115,9 +115,6 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	if unusable, isUnusable := errors.AsType[*engine.UnusableImportError](err); isUnusable {
 		err = errors.Join(err, r.discardReplaceableImport(ctx, request, source, unusable))
 	}
-	if unlinked, hasUnlinked := errors.AsType[*engine.UnlinkedFramesError](err); hasUnlinked {
-		err = r.releaseReplaceableFrames(ctx, request, source, unlinked)
-	}
 	if err == nil {
 		clear(r.failureCounts)
 		return nil
@@ -208,21 +205,6 @@ func (r *recovery) discardReplaceableImport(
 		return err
 	}
 	return r.manager.config.Store.DiscardImport(request.Log)
-}
-
-// releaseReplaceableFrames lets the next turn overwrite the unlinked frames once checkSourcesSupply accepts them.
-func (r *recovery) releaseReplaceableFrames(
-	ctx context.Context, request Request, source ids.NodeID, unlinked *engine.UnlinkedFramesError,
-) error {
-	endByte := unlinked.EndByte
-	// A run beyond the leader's end is in the leader's WAL, or foreign and on no replica. A follower may only be behind.
-	if source == request.Leader {
-		endByte = min(endByte, unlinked.SourceEnd)
-	}
-	if err := r.checkSourcesSupply(ctx, request, source, unlinked.From, endByte); err != nil {
-		return errors.Join(unlinked, err)
-	}
-	return r.manager.config.Store.ReleaseUnlinkedFrames(request.Log)
 }
 
 // checkSourcesSupply fails unless source, or else another one of request, sends an intact copy of each frame from position

@@ -386,48 +386,6 @@ func (s *damagedStore) Export(log ids.LogID, from store.Position, buffer []byte)
 	return s.Store.Export(log, from, buffer)
 }
 
-// unlinkedStore refuses imports until ReleaseUnlinkedFrames, for a run that ends beyond every source's stream.
-type unlinkedStore struct {
-	Store
-	isReleased   atomic.Bool
-	refusalCount atomic.Int32
-}
-
-func (s *unlinkedStore) Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error) {
-	if s.isReleased.Load() {
-		return s.Store.Import(ctx, log, chunk)
-	}
-	s.refusalCount.Add(1)
-	return store.Position{}, &engine.UnlinkedFramesError{From: chunk.Start, EndByte: 1 << 40, SourceEnd: chunk.SourceEnd}
-}
-
-func (s *unlinkedStore) ReleaseUnlinkedFrames(ids.LogID) error {
-	s.isReleased.Store(true)
-	return nil
-}
-
-// The follower lacks the second frame, which is damaged on the leader.
-func TestUnlinkedFramesAreReleasedOnceSourcesReachTheLeadersEnd(t *testing.T) {
-	source, target := &damagedStore{}, &unlinkedStore{}
-	leader := startNode(t, leaderID, nodeSetup{options: []func(*Config){func(c *Config) { source.Store, c.Store = c.Store, source }}})
-	receiver := startNode(t, receiverID, nodeSetup{options: []func(*Config){func(c *Config) { target.Store, c.Store = c.Store, target }}})
-	follower := startNode(t, followerID, nodeSetup{})
-	connectNodes(leader, follower, receiver)
-	writer := newLogWriter(testLog)
-	writer.appendRecords(1, chunkBytes, leader, follower)
-	writer.appendRecords(1, chunkBytes, leader)
-	_, followerEnd, err := follower.engine.Snapshot(testLog)
-	require.NoError(t, err)
-	source.damagedStart.Store(&followerEnd)
-
-	receiver.requestRecovery(testLog, writer.index)
-	waitUntil(t, "both sources were tried", func() bool { return target.refusalCount.Load() > 4 || target.isReleased.Load() })
-	require.False(t, target.isReleased.Load())
-	source.damagedStart.Store(nil)
-	receiver.waitUntilRecovered(t)
-	receiver.requireCopyOf(t, leader, testLog, writer.index)
-}
-
 func TestPullEndsAtChunkLimit(t *testing.T) {
 	leader, _, receiver := startCluster(t, nodeSetup{})
 	newLogWriter(testLog).appendRecords(2*maxPullChunks*minChunkBytes/largeValueBytes, largeValueBytes, leader)

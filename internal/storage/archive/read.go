@@ -17,7 +17,8 @@ const (
 	maxReadBytes   = 1 << 20
 )
 
-// ErrUnverified means that the requested records are only in a run of frames that follows damage.
+// ErrUnverified means that the requested records are only in frames of an unconverted segment that damage separates from
+// every trusted hash.
 var ErrUnverified = errors.New("no hash links these records to the log, so they may be part of a torn record or of another log")
 
 // ReadCursors returns Manifest.Cursors of the archive id, which the caller must not change.
@@ -56,10 +57,7 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 		extent := manifest.Extents[generation]
 		if len(records) == 0 && extent.Start.Offset <= from && from < extent.End.Offset {
 			if generation >= store.FirstRunGeneration && !includesUnverified {
-				return nil, fmt.Errorf("offsets %d to %d of archive %s follow damage: %w", from, extent.End.Offset-1, id, ErrUnverified)
-			}
-			if extent.Start.Byte == 0 && manifest.hasContradictingRun(extent.End) && !includesUnverified {
-				return nil, fmt.Errorf("later frames contradict offsets %d to %d of archive %s: %w", from, extent.End.Offset-1, id, ErrUnverified)
+				return nil, fmt.Errorf("offsets %d to %d of archive %s adjoin damage: %w", from, extent.End.Offset-1, id, ErrUnverified)
 			}
 			records, err = readStore(stores, store.Name{Log: manifest.Log, Generation: generation}, extent, from, includesUnverified)
 		}
@@ -86,7 +84,7 @@ func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) 
 	for generation, extent := range manifest.Extents {
 		if extent.End.Offset <= gapEnd {
 			gapStart = max(gapStart, extent.End.Offset)
-		} else if isStartConfirmed && generation < store.FirstRunGeneration &&
+		} else if isStartConfirmed && !isRunGeneration(generation) &&
 			gapEnd == firstOffset && extent.Start.Offset == firstOffset {
 			return 0, nil // Retention has removed the earlier offsets.
 		}
@@ -122,6 +120,10 @@ func (d *Directory) HasUnreadableTail(id string) (bool, error) {
 	return false, nil
 }
 
+func isRunGeneration(generation uint64) bool {
+	return generation >= store.FirstVerifiedRunGeneration && generation != store.ReplayedGeneration
+}
+
 // findOffset returns the archive's first offset that is at least from, or math.MaxUint64.
 func (m *Manifest) findOffset(from uint64) uint64 {
 	offset := uint64(math.MaxUint64)
@@ -133,28 +135,19 @@ func (m *Manifest) findOffset(from uint64) uint64 {
 	return offset
 }
 
-// hasContradictingRun reports whether a run after position end has an offset that cannot follow it.
-func (m *Manifest) hasContradictingRun(end store.Position) bool {
-	for generation, run := range m.Extents {
-		if generation >= store.FirstRunGeneration && run.Start.Byte >= end.Byte && run.Start.Offset <= end.Offset &&
-			run.Start.Hash != end.Hash {
-			return true
-		}
-	}
-	return false
-}
-
 func readStore(
 	stores *store.Directory, name store.Name, extent store.Extent, from uint64, includesUnverified bool,
 ) ([]record.Stored, error) {
-	opened, err := stores.Open(name, extent)
+	opened, err := stores.Inspect(name, extent, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.Close()
 	query := store.Query{From: from, Until: extent.End.Offset, MaxRecords: maxReadRecords, MaxBytes: maxReadBytes}
-	if !includesUnverified {
-		opened.RefuseUnlinkedFirstFrames()
+	if includesUnverified {
+		if err := opened.TrustFirstFrame(); err != nil {
+			return nil, err
+		}
 	}
 	return opened.Read(query, extent.End)
 }

@@ -273,7 +273,7 @@ func (j *checkpointJob) captureState() bool {
 
 func (c *checkpointer) addStores(j *checkpointJob, batch *store.SyncBatch) error {
 	if j.checkpoint != nil {
-		if err := c.attachLocalState(j.checkpoint, j.primary, store.Extent{Start: j.start, End: j.end}); err != nil {
+		if err := attachLocalState(j.checkpoint, j.primary, store.Extent{Start: j.start, End: j.end}); err != nil {
 			return err
 		}
 	}
@@ -312,8 +312,7 @@ func (c *checkpointer) runCommitter() {
 		}
 		for _, job := range jobs {
 			job.log.reportCheckpoint(job.index)
-			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil && !job.isKeyFileObsolete &&
-				!c.directory.HasRunCopies(job.log.id, job.end.Byte) {
+			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil && !job.isKeyFileObsolete {
 				c.finishCheckpoint(job)
 				continue
 			}
@@ -354,10 +353,10 @@ func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, stat
 	return saved, t.options.WAL.Write(batch)
 }
 
-// removeObsoleteFiles removes trimmed segments, an obsolete key file, covered run copies, and a staged store that apply has overtaken.
+// removeObsoleteFiles removes trimmed segments, an obsolete key file, and a staged store that apply has overtaken.
 func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	log := job.log
-	err := errors.Join(job.primary.RemoveBefore(job.start), c.directory.RemoveRunCopies(log.id, job.end.Byte))
+	err := job.primary.RemoveBefore(job.start)
 	if job.isKeyFileObsolete {
 		err = errors.Join(err, c.directory.RemoveKeyFile(log.id))
 	}

@@ -57,8 +57,6 @@ type Options struct {
 	OnFailure func(error)
 	// OnDamage is that of store.Options.
 	OnDamage func(ids.LogID, error)
-	// GetClusterVersion selects the format of checkpoints. It must not block. The default returns ids.MaxClusterVersion.
-	GetClusterVersion func() ids.ClusterVersion
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -91,9 +89,6 @@ func New(options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Scheduler = cmp.Or(options.Scheduler, iosched.New())
 	options.Workers = cmp.Or(options.Workers, min(max(options.ThreadCount, minWorkers), maxWorkers))
-	if options.GetClusterVersion == nil {
-		options.GetClusterVersion = func() ids.ClusterVersion { return ids.MaxClusterVersion }
-	}
 	directory, err := store.OpenDirectory(store.Options{
 		FS: options.FS, Scheduler: options.Scheduler, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,

@@ -73,10 +73,11 @@ func (e *Engine) ExtractRecords(
 	if err != nil {
 		return nil, nil, err
 	}
-	extents, keys, err := e.syncClosedStores(id, &state, destination)
+	extents, keys, runs, err := e.syncClosedStores(id, &state)
 	if err != nil {
 		return nil, nil, err
 	}
+	checkpointOffset := state.extent.End.Offset
 	name := store.Name{Log: id, Generation: replayedGeneration}
 	replayed, err := destination.Open(name, store.Extent{Start: state.extent.End, End: state.extent.End})
 	if err != nil {
@@ -87,20 +88,19 @@ func (e *Engine) ExtractRecords(
 		return nil, nil, err
 	}
 	extents[replayedGeneration] = replayed.Extent()
-	if err := e.extractRunCopies(id, state.extent.End.Offset, destination, extents); err != nil {
-		return nil, nil, err
-	}
-	return extents, state.sequencer.Cursors(), replayed.Sync()
+	// A power loss leaves runs whose records the WAL has too.
+	maps.DeleteFunc(runs, func(_ uint64, run store.Run) bool {
+		return run.Start.Offset >= checkpointOffset && run.End.Offset <= state.extent.End.Offset
+	})
+	maps.Copy(extents, runs.Extents())
+	return extents, state.sequencer.Cursors(), errors.Join(runs.CopyTo(destination), replayed.Sync())
 }
 
 // ListClosedLogs returns the logs that have files and are not open.
 func (e *Engine) ListClosedLogs() []ids.LogID { return e.directory.ListLogs() }
 
-// MoveStores is store.Directory.MoveLog for a log that is not open. It removes the run copies, which ExtractRecords has read.
+// MoveStores is store.Directory.MoveLog for a log that is not open.
 func (e *Engine) MoveStores(id ids.LogID, destination string) error {
-	if err := e.directory.RemoveRunCopies(id, math.MaxUint64); err != nil {
-		return err
-	}
 	return e.directory.MoveLog(id, destination)
 }
 
@@ -135,14 +135,12 @@ func (t *logTable) loadDurableState(id ids.LogID) (appliedState, error) {
 	return decodeAppliedState(saved)
 }
 
-// syncClosedStores makes the stores of log id durable. It returns their extents by generation, and the keys of state.
-// It also copies the unlinked runs of a store without a checkpoint to destination, and leaves them out of its extent.
-func (e *Engine) syncClosedStores(
-	id ids.LogID, state *appliedState, destination *store.Directory,
-) (map[uint64]store.Extent, []sequencer.Key, error) {
+// syncClosedStores makes the stores of log id durable. It returns their extents by generation, the keys of state, and the
+// runs that those extents leave out.
+func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64]store.Extent, []sequencer.Key, Runs, error) {
 	extents := map[uint64]store.Extent{}
 	var keys []sequencer.Key
-	unlinkedExtents := map[uint64]store.Extent{}
+	runs := Runs{}
 	for generation, start := range e.directory.ListStores(id) {
 		name := store.Name{Log: id, Generation: generation}
 		extents[generation] = store.Extent{Start: start, End: start}
@@ -161,23 +159,22 @@ func (e *Engine) syncClosedStores(
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) {
 			continue // The files are kept as they are, and a read of them reports the damage.
 		} else if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		if state.coversStore(name) {
 			keys = e.loadReadableKeys(state, opened)
 		}
 		extents[generation] = opened.Extent()
 		err = e.syncStore(opened)
-		if err == nil && !state.coversStore(name) {
-			extents[generation], err = copyUnlinkedRuns(opened, destination, unlinkedExtents)
+		if err == nil {
+			err = runs.addRuns(opened, 0)
 		}
 		opened.Close()
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 	}
-	maps.Copy(extents, unlinkedExtents)
-	return extents, keys, nil
+	return extents, keys, runs, nil
 }
 
 // loadReadableKeys leaves out the keys that cannot be read. A replay then keeps their repeated appends too.

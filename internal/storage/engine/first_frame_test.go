@@ -12,13 +12,11 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // singleSegmentReplica has a checkpoint of all of its history, which fits one segment.
@@ -28,22 +26,20 @@ type singleSegmentReplica struct {
 	history *history
 }
 
-func startSingleSegmentReplica(t *testing.T, h *history, version ids.ClusterVersion) *singleSegmentReplica {
+func startSingleSegmentReplica(t *testing.T, h *history) *singleSegmentReplica {
 	r := &singleSegmentReplica{fs: vfs.NewMemFS(), history: h}
-	r.startEngine(t, version)
+	r.startEngine(t)
 	r.applyUpTo(testLog, h, h.getLastIndex())
 	r.checkpoint(testLog)
 	return r
 }
 
 // startEngine also restarts a running engine. It returns the encoded store state of the checkpoint.
-func (r *singleSegmentReplica) startEngine(t *testing.T, version ids.ClusterVersion) []byte {
+func (r *singleSegmentReplica) startEngine(t *testing.T) []byte {
 	if r.testNode != nil {
 		r.close()
 	}
-	r.testNode = startNodeWithOptions(t, "/wal", Options{
-		FS: r.fs, Directory: storePath, GetClusterVersion: func() ids.ClusterVersion { return version },
-	})
+	r.testNode = startNodeWithOptions(t, "/wal", Options{FS: r.fs, Directory: storePath})
 	saved, _ := r.open(testLog)
 	return saved.Store
 }
@@ -59,7 +55,7 @@ func (r *singleSegmentReplica) openSegment(t *testing.T) vfs.File {
 
 // writeForeignBlock overwrites the first block of the segment with that of another log.
 func (r *singleSegmentReplica) writeForeignBlock(t *testing.T) {
-	other := startSingleSegmentReplica(t, newHistoryInFormat(t, 2, 100, false), ids.MaxClusterVersion)
+	other := startSingleSegmentReplica(t, newHistoryInFormat(t, 2, 100, false))
 	block := make([]byte, vfs.BlockBytes)
 	_, err := other.openSegment(t).ReadAt(block, 0)
 	require.NoError(t, err)
@@ -83,14 +79,14 @@ func (r *singleSegmentReplica) requireNoForeignRecord(t require.TestingT) {
 }
 
 func (r *singleSegmentReplica) requireRepair(t *testing.T) {
-	peer := startSingleSegmentReplica(t, r.history, ids.MaxClusterVersion)
+	peer := startSingleSegmentReplica(t, r.history)
 	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance, peer.exportChunk)
 	require.NoError(t, err)
 	r.requireHistory(testLog, r.history)
 }
 
-func (r *singleSegmentReplica) exportChunk(from store.Position) (store.Chunk, error) {
-	return r.Export(testLog, from, make([]byte, 1500))
+func (n *testNode) exportChunk(from store.Position) (store.Chunk, error) {
+	return n.Export(testLog, from, make([]byte, 1500))
 }
 
 // newHistoryWithExpiredKeys returns a history whose replica opens without a read of its frames.
@@ -105,10 +101,10 @@ func newHistoryWithExpiredKeys(t *testing.T, appendCount int) *history {
 func TestForeignFirstBlockIsRefusedAndRepaired(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRestarted=%t", isRestarted), func(t *testing.T) {
-			r := startSingleSegmentReplica(t, newHistoryWithExpiredKeys(t, 200), ids.ClusterVersion3)
+			r := startSingleSegmentReplica(t, newHistoryWithExpiredKeys(t, 200))
 			r.writeForeignBlock(t)
 			if isRestarted {
-				r.startEngine(t, ids.ClusterVersion3)
+				r.startEngine(t)
 			}
 			r.requireNoForeignRecord(t)
 			r.requireRepair(t)
@@ -117,16 +113,35 @@ func TestForeignFirstBlockIsRefusedAndRepaired(t *testing.T) {
 }
 
 func TestCheckpointRestoresAForeignOnlyBlock(t *testing.T) {
-	r := startSingleSegmentReplica(t, newHistoryInFormat(t, 1, 10, false), ids.ClusterVersion3)
+	r := startSingleSegmentReplica(t, newHistoryInFormat(t, 1, 10, false))
 	r.writeForeignBlock(t)
-	r.startEngine(t, ids.ClusterVersion3)
+	r.startEngine(t)
 	r.requireHistory(testLog, r.history)
 }
 
 // startUpgradedReplica returns a replica whose checkpoint has the format of v0.2.0.
 func startUpgradedReplica(t *testing.T) *singleSegmentReplica {
-	r := startSingleSegmentReplica(t, newHistoryWithExpiredKeys(t, 200), ids.ClusterVersion2)
-	require.EqualValues(t, 2, r.startEngine(t, ids.ClusterVersion3)[0], "store state version")
+	return startReplicaWithoutAStoredHash(t, newHistoryWithExpiredKeys(t, 200))
+}
+
+func startReplicaWithoutAStoredHash(t *testing.T, h *history) *singleSegmentReplica {
+	r := startSingleSegmentReplica(t, h)
+	r.waitForTrim()
+	state, err := r.loadDurableState(testLog)
+	require.NoError(t, err)
+	state.firstFrameHash = 0
+	_, err = r.rewriteCheckpoint(testLog, testReplica, &state)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, r.startEngine(t)[0], "store state version")
+	return r
+}
+
+// convert applies the upgrade entry, and converts the segment.
+func (r *singleSegmentReplica) convert(t *testing.T) *singleSegmentReplica {
+	r.history.addUpgrade(t)
+	r.applyUpTo(testLog, r.history, r.history.getLastIndex())
+	r.waitForTrim()
+	r.requireConversion()
 	return r
 }
 
@@ -155,7 +170,7 @@ func TestRepairFromTheZeroPositionTakesNoOtherHistory(t *testing.T) {
 		r := startUpgradedReplica(t)
 		_, err := r.openSegment(t).WriteAt(make([]byte, vfs.BlockBytes), vfs.BlockBytes)
 		require.NoError(t, err)
-		source := startSingleSegmentReplica(t, other, ids.MaxClusterVersion)
+		source := startSingleSegmentReplica(t, other)
 		_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance, source.exportChunk)
 		require.ErrorIs(t, err, store.ErrCorrupt)
 		_, err = r.RetryRepair(testLog, r.ListDamage(testLog)[0].Start, source.exportChunk)
@@ -173,8 +188,8 @@ func TestForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
 	r.requireRepair(t)
 }
 
-func TestFirstRecordsBeforeDamagedContentAreServedWithoutAStoredHash(t *testing.T) {
-	r := startUpgradedReplica(t)
+func TestFirstRecordsBeforeDamagedContentAreServedAfterAConversion(t *testing.T) {
+	r := startUpgradedReplica(t).convert(t)
 	chunk, err := startUpgradedReplica(t).exportChunk(store.Position{})
 	require.NoError(t, err)
 	_, err = r.openSegment(t).WriteAt([]byte{^chunk.Frames[chunk.End.Byte-1]}, int64(chunk.End.Byte-1))
@@ -224,14 +239,17 @@ func TestArchiveReturnsAForeignFirstBlockOnlyAsUnverified(t *testing.T) {
 
 // The foreign block has fewer and older records than the one that it replaces, so the later frames can follow it.
 func TestForeignFirstBlockIsRefusedWithoutAWAL(t *testing.T) {
-	r := startUpgradedReplica(t)
-	r.writeForeignFrames(t, 1000)
-	_, err := r.createArchive(t, false).ReadRecords(archive.FormatID(testLog, 0), 0)
-	knownbug.ExpectFailure(t, "frames-1", func(t require.TestingT) { require.Error(t, err) })
+	for _, r := range []*singleSegmentReplica{startUpgradedReplica(t), startUpgradedReplica(t).convert(t)} {
+		r.writeForeignFrames(t, 1000)
+		records, _ := r.createArchive(t, false).ReadRecords(archive.FormatID(testLog, 0), 0)
+		for _, served := range records {
+			require.Equal(t, r.history.records[served.Offset], served)
+		}
+	}
 }
 
-func TestFirstRecordsBeforeUnrepairableDamageAreServedWithoutAStoredHash(t *testing.T) {
-	r := startUpgradedReplica(t)
+func TestFirstRecordsBeforeUnrepairableDamageAreServedAfterAConversion(t *testing.T) {
+	r := startUpgradedReplica(t).convert(t)
 	_, err := r.openSegment(t).WriteAt(make([]byte, vfs.BlockBytes), vfs.BlockBytes)
 	require.NoError(t, err)
 	_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance)
@@ -242,11 +260,12 @@ func TestFirstRecordsBeforeUnrepairableDamageAreServedWithoutAStoredHash(t *test
 }
 
 func TestUnrepairableForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
-	r := startUpgradedReplica(t)
-	r.writeForeignBlock(t)
-	_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance)
-	require.ErrorIs(t, err, store.ErrCorrupt)
-	knownbug.ExpectFailure(t, "frames-1", r.requireNoForeignRecord)
+	for _, r := range []*singleSegmentReplica{startUpgradedReplica(t), startUpgradedReplica(t).convert(t)} {
+		r.writeForeignBlock(t)
+		_, err := r.Scrub(t.Context(), testLog, iosched.Maintenance)
+		require.ErrorIs(t, err, store.ErrCorrupt)
+		r.requireNoForeignRecord(t)
+	}
 }
 
 // A repair from the zero position restarts the verification, which must not repeat for several damaged ranges.
@@ -254,15 +273,14 @@ func TestScrubWithADivergedSourceEndsWithoutAStoredHash(t *testing.T) {
 	other := newHistoryInFormat(t, 1, 10, false)
 	other.random = rand.New(rand.NewPCG(3, 0))
 	other.addAppends(t, 3000, 400)
-	source := startSingleSegmentReplica(t, other, ids.MaxClusterVersion)
+	source := startSingleSegmentReplica(t, other)
 	own := newHistoryInFormat(t, 1, 10, false)
 	own.addAppends(t, 2000, 400)
 	for own.sequencer.KeyCount() > 0 {
 		own.addEntry(t, raft.EntryControl, sequencer.EncodeTrim(0))
 	}
 	for seed := range uint64(10) {
-		r := startSingleSegmentReplica(t, own, ids.ClusterVersion2)
-		r.startEngine(t, ids.ClusterVersion3)
+		r := startReplicaWithoutAStoredHash(t, own)
 		status, err := r.Status(testLog)
 		require.NoError(t, err)
 		require.Greater(t, status.EndByte, uint64(2*verifyBufferBytes))

@@ -10,7 +10,7 @@ import (
 // stalledTrim is the input of removeTrimmedSegments.
 type stalledTrim struct {
 	firstOffset, durableIndex uint64
-	// isSourceTrim allows a key file, which v0.2.0 would ignore. AnnounceSourceTrim needs ids.ClusterVersion3.
+	// isSourceTrim allows a key file.
 	isSourceTrim bool
 }
 

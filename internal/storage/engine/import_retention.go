@@ -69,9 +69,6 @@ func (l *appliedLog) dropStaleSourceTrim() {
 // stream. It keeps all that the log has applied. After an error, ImportPosition may be lower than before.
 func (im *importer) TrimImport(ctx context.Context, id ids.LogID, firstOffset uint64) error {
 	return im.receive(id, func(log *appliedLog) error {
-		if hasUnlinked, err := log.hasUnlinkedFrames(); hasUnlinked || err != nil {
-			return err // The pull after ReleaseUnlinkedFrames repeats the trim.
-		}
 		expectedEnd := log.getImportStore().Extent().End
 		if err := im.trimPrimaryImport(ctx, log, firstOffset); err != nil {
 			return err
@@ -99,6 +96,10 @@ func (im *importer) trimPrimaryImport(ctx context.Context, log *appliedLog, firs
 		return start, start.Byte > applied.Byte
 	}
 	if _, hasExpiredImports := findRetainedStart(); !hasExpiredImports {
+		return nil
+	}
+	// The frames after a hole may be the only copy. A later pull repeats the trim.
+	if log.primary.MayKeepFramesAfter(log.getImportStore().Extent().End.Byte) {
 		return nil
 	}
 	if err := im.applier.suspend(ctx, log); err != nil {

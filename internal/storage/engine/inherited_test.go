@@ -75,7 +75,7 @@ func TestExtractRecordsKeepsTheSegmentsAfterAGap(t *testing.T) {
 	require.EqualValues(t, len(h.records), extents[0].End.Offset)
 }
 
-func TestNewReplicaKeepsTheSegmentsAfterAGapUntilAPeerSendsFrames(t *testing.T) {
+func TestNewReplicaKeepsTheSegmentsAfterAGapDuringAnImport(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	fs := createStoreWithGap(t, h)
 	expected := listSegments(t, fs)
@@ -88,11 +88,11 @@ func TestNewReplicaKeepsTheSegmentsAfterAGapUntilAPeerSendsFrames(t *testing.T) 
 	chunk, err := source.Export(testLog, from, nil)
 	require.NoError(t, err)
 	_, err = n.Import(t.Context(), testLog, chunk)
-	require.Equal(t, &UnlinkedFramesError{From: from, EndByte: chunk.SourceEnd, SourceEnd: chunk.SourceEnd}, err)
+	require.NoError(t, err)
 	require.NoError(t, n.TrimImport(t.Context(), testLog, from.Offset))
-	require.Equal(t, expected, listSegments(t, fs))
+	require.Subset(t, listSegments(t, fs), expected)
+	n.requireLastFrame(h)
 
-	require.NoError(t, n.ReleaseUnlinkedFrames(testLog))
 	n.pull(source, math.MaxInt)
 	require.NoError(t, n.install(source))
 	n.close()

@@ -23,8 +23,8 @@ func (s *appliedState) coversStore(name store.Name) bool {
 	return name.Generation == s.generation && s.extent.End.Byte > 0
 }
 
-// inspectStores calls visit with the durable state of log id and a view of all frames of each of its closed stores.
-func (e *Engine) inspectStores(id ids.LogID, visit func(*appliedState, *view) error) error {
+// inspectStores calls visit with a view of all frames of each closed store of log id.
+func (e *Engine) inspectStores(id ids.LogID, visit func(*view) error) error {
 	state, err := e.loadDurableState(id)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (e *Engine) inspectStores(id ids.LogID, visit func(*appliedState, *view) er
 		if err != nil {
 			return err
 		}
-		err = visit(&state, &view{store: inspected, firstOffset: state.sequencer.FirstOffset(), extent: inspected.Extent()})
+		err = visit(&view{store: inspected, firstOffset: state.sequencer.FirstOffset(), extent: inspected.Extent()})
 		inspected.Close()
 		if err != nil {
 			return err
@@ -67,7 +67,7 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 	if !errors.Is(err, ErrUnknownLog) {
 		return extent, err
 	}
-	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
+	err = e.inspectStores(id, func(v *view) error {
 		if v.extent.End.Byte > extent.End.Byte {
 			extent = v.extent
 		}
@@ -79,7 +79,7 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 // exportClosed is Export for a log that is not open.
 func (e *Engine) exportClosed(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	exportErr := ErrUnknownLog
-	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
+	err = e.inspectStores(id, func(v *view) error {
 		if exportErr != nil && v.extent.Contains(from) {
 			chunk, exportErr = v.store.Export(from, v.extent.End, buffer)
 		}

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,11 +47,6 @@ type appliedLog struct {
 
 	// importMutex serialises the receiving side of snapshots.
 	importMutex iolock.Mutex
-	// mayHaveUnlinkedFrames is set from an Open of files without a checkpoint until ReleaseUnlinkedFrames. unlinkedEndByte
-	// is 0 until hasUnlinkedFrames has found the end of such frames. importMutex guards both.
-	mayHaveUnlinkedFrames bool
-	unlinkedEndByte       uint64
-	pendingRuns           pendingRuns
 	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
@@ -180,8 +174,6 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		return nil, err
 	}
 	starts := e.directory.ListStores(log.id)
-	log.mayHaveUnlinkedFrames = checkpoint.Index == 0 && len(starts) > 0
-	log.pendingRuns.needsCopy.Store(log.mayHaveUnlinkedFrames)
 	if len(checkpoint.Store) == 0 {
 		state.generation = chooseFirstGeneration(starts)
 	}
@@ -191,16 +183,13 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	if err != nil {
 		return nil, err
 	}
-	log.primary.RefuseUnlinkedFirstFrames()
 	delete(starts, state.generation)
 	if err := e.openStagedStore(log, starts); err != nil {
 		return nil, err
 	}
-	state.separateLaterKeys(log.primary)
 	if !state.needsKeyFile() {
 		e.logRemovalError(log, e.directory.RemoveKeyFile(log.id))
 	}
-	e.logRemovalError(log, e.directory.RemoveRunCopies(log.id, state.extent.End.Byte))
 	log.publishView(log.primary, state)
 	return state.loadKeys(log.primary)
 }
@@ -305,13 +294,13 @@ func (e *Engine) removeFiles(id ids.LogID) (err error) {
 	for generation := range e.directory.ListStores(id) {
 		err = errors.Join(err, e.directory.Remove(store.Name{Log: id, Generation: generation}))
 	}
-	return errors.Join(err, e.directory.RemoveKeyFile(id), e.directory.RemoveRunCopies(id, math.MaxUint64))
+	return errors.Join(err, e.directory.RemoveKeyFile(id))
 }
 
 // RemoveOrphans removes the files of logs that are not open, which a crash during Delete leaves behind. Call
 // it once the node has opened every replica that it should host. It blocks on disk.
 func (e *Engine) RemoveOrphans() (err error) {
-	for _, id := range slices.Concat(e.directory.ListLogs(), e.directory.ListKeyFileLogs(), e.directory.ListRunCopyLogs()) {
+	for _, id := range slices.Concat(e.directory.ListLogs(), e.directory.ListKeyFileLogs()) {
 		e.orphanMutex.Lock()
 		e.mutex.Lock()
 		isOrphan := e.logs[id] == nil && !e.isStopped

@@ -47,13 +47,11 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 }
 
 // GetFirstStoredOffset returns Status.FirstOffset, or 0 unless the log is open. It takes no lock of a store.
-func (e *Engine) GetFirstStoredOffset(id ids.LogID) (offset uint64) {
-	e.updateLog(id, func(log *appliedLog) {
-		if v := log.view.Load(); v != nil {
-			offset = v.firstOffset
-		}
-	})
-	return offset
+func (e *Engine) GetFirstStoredOffset(id ids.LogID) uint64 {
+	if v := e.findView(id); v != nil {
+		return v.firstOffset
+	}
+	return 0
 }
 
 // readView calls read with the log's current view. If read fails because a trim or a snapshot removed
@@ -149,19 +147,9 @@ func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk
 	return chunk, err
 }
 
-// ExportUnapplied is Export for the frames outside the applied view: imported, unlinked or copied ones, and all of a log
+// ExportUnapplied is Export for the frames outside the applied view: imported or unlinked ones, and all of a log
 // that is not open. They may be of another history and may be discarded at any time, so only store.Store.Repair may use them.
-func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
-	chunk, err := e.exportUnappliedFromStores(id, from, buffer)
-	if err != nil {
-		if copied, copyErr := e.directory.ExportRunCopy(id, from, buffer); copyErr == nil {
-			return copied, nil
-		}
-	}
-	return chunk, err
-}
-
-func (e *Engine) exportUnappliedFromStores(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+func (e *Engine) ExportUnapplied(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return e.exportClosed(id, from, buffer)

@@ -79,7 +79,6 @@ func (e *Engine) salvageState(source *store.Store, replayed *appliedState, index
 	}
 	if state.firstKeyOffset != extent.Start.Offset {
 		e.logDroppedKeys(source.Name().Log, state)
-		state.separateLaterKeys(source)
 	}
 	return state, nil
 }

@@ -29,23 +29,12 @@ func (s *appliedState) dropUnreadableKeys(source *store.Store) ([]sequencer.Key,
 	return s.loadKeys(source)
 }
 
-// separateLaterKeys ends the active segment of target if its keys were dropped, so that later keys can be loaded.
-func (s *appliedState) separateLaterKeys(target *store.Store) {
-	if s.firstKeyOffset == s.extent.End.Offset {
-		target.EndSegmentAt(s.extent.End)
-	}
-}
-
 // DropUnreadableKeys durably removes the unreadable idempotency keys from the checkpoint of the given replica of log
 // id, which is not open. It returns the checkpoint for Open.
 func (e *Engine) DropUnreadableKeys(
 	id ids.LogID, replicaID ids.ReplicaID, saved checkpoint.Checkpoint,
 ) (checkpoint.Checkpoint, error) {
 	state, err := decodeAppliedState(saved)
-	if err != nil {
-		return saved, err
-	}
-	replayedOffset, err := e.FindReplayedOffset(id)
 	if err != nil {
 		return saved, err
 	}
@@ -62,12 +51,6 @@ func (e *Engine) DropUnreadableKeys(
 		return saved, err
 	}
 	e.logDroppedKeys(id, &state)
-	// The replica writes the frames of its entries again, to the segment of separateLaterKeys.
-	if primary.Extent().End.Offset <= replayedOffset {
-		if err := primary.Truncate(state.extent.End); err != nil {
-			return saved, err
-		}
-	}
 	return e.rewriteCheckpoint(id, replicaID, &state)
 }
 

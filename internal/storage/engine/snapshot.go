@@ -91,18 +91,13 @@ func (im *importer) ImportPosition(id ids.LogID) (position store.Position, err e
 
 // Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames, but
 // may overwrite their whole capacity. It syncs in the background, together with checkpoints, and blocks while too many
-// bytes are unsynced. It may return an *UnlinkedFramesError.
+// bytes are unsynced.
 func (im *importer) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
 	end, err := chunk.Verify()
 	if err != nil {
 		return position, err
 	}
 	err = im.receive(id, func(log *appliedLog) error {
-		if hasUnlinked, err := log.hasUnlinkedFrames(); err != nil {
-			return err
-		} else if hasUnlinked {
-			return &UnlinkedFramesError{From: chunk.Start, EndByte: log.unlinkedEndByte, SourceEnd: chunk.SourceEnd}
-		}
 		target, err := im.prepareImport(log, chunk.Start)
 		if err != nil {
 			return err
@@ -236,7 +231,7 @@ func (im *importer) installCheckpoint(
 		if !isSalvage && raft.IsSameTermGeneration(log.state.term, state.term) {
 			firstKeyOffset = log.state.sequencer.NextOffset()
 		}
-		err := im.installState(log, state, firstKeyOffset, isSalvage)
+		err := im.installState(log, state, firstKeyOffset)
 		if isSalvage {
 			return err
 		}
@@ -281,7 +276,7 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 }
 
 // installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.
-func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64, isSalvage bool) error {
+func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64) error {
 	previous := log.view.Load()
 	if state.index <= previous.index {
 		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
@@ -289,12 +284,6 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 	target, err := log.findCoveringStore(&state)
 	if err != nil {
 		return err
-	}
-	// The recovery that follows a salvage archives the runs.
-	if !isSalvage {
-		if err := im.preserveUnlinkedRuns(log); err != nil {
-			return err
-		}
 	}
 	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
 	if err := im.syncStore(target); err != nil {
@@ -305,7 +294,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		return err
 	}
 	checkpoint := state.createCheckpoint()
-	if err := im.attachLocalState(&checkpoint, target, state.extent); err != nil {
+	if err := attachLocalState(&checkpoint, target, state.extent); err != nil {
 		return err
 	}
 
@@ -327,8 +316,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id),
-		im.directory.RemoveRunCopies(log.id, state.extent.End.Byte)))
+	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id)))
 	return nil
 }
 

@@ -58,9 +58,9 @@ func (s *storeState) encode() []byte {
 }
 
 // attachLocalState completes a checkpoint of extent of source for the local WAL.
-func (t *logTable) attachLocalState(checkpoint *checkpoint.Checkpoint, source *store.Store, extent store.Extent) error {
+func attachLocalState(checkpoint *checkpoint.Checkpoint, source *store.Store, extent store.Extent) error {
 	var firstFrameHash uint64
-	if extent.Contains(store.Position{}) && t.options.GetClusterVersion() >= ids.ClusterVersion3 {
+	if extent.Contains(store.Position{}) {
 		firstFrameHash = source.FirstFrameHash()
 	}
 	lastBlock, err := source.ReadLastBlock(extent.End)

@@ -89,12 +89,7 @@ func (e *Engine) Scrub(
 		return 0, err
 	}
 	run := scrubRun{engine: e, class: class, sources: sources}
-	v := log.view.Load()
-	err = run.scrubView(ctx, v)
-	if err == nil {
-		v.store.RecoverFirstFrameHash(class)
-	}
-	return run.finish(err)
+	return run.finish(run.scrubView(ctx, log.view.Load()))
 }
 
 // ScrubStores is Scrub for all frames that the node has of log id, applied or not. The log need not be open.
@@ -110,7 +105,7 @@ func (e *Engine) ScrubStores(
 	})
 	if errors.Is(err, ErrUnknownLog) {
 		run.isLogClosed = true
-		err = e.inspectStores(id, func(state *appliedState, v *view) error { return run.scrubStore(ctx, v, state.extent.End) })
+		err = e.inspectStores(id, func(v *view) error { return run.scrubView(ctx, v) })
 		return run.finish(cmp.Or(err, e.checkClosed(id)))
 	}
 	for _, source := range slices.Compact(stores) {
@@ -118,7 +113,7 @@ func (e *Engine) ScrubStores(
 		if source == applied.store {
 			v.extent.Start = applied.extent.Start
 		}
-		err = errors.Join(err, run.scrubStore(ctx, v, applied.extent.End))
+		err = errors.Join(err, run.scrubView(ctx, v))
 	}
 	return run.finish(err)
 }
@@ -140,11 +135,10 @@ func (v *view) listDamage() []store.Extent { return v.store.ListDamage(v.extent,
 func (e *Engine) RetryRepair(id ids.LogID, start store.Position, sources ...ChunkSource) (repairedBytes uint64, err error) {
 	run := scrubRun{engine: e, sources: sources}
 	return run.finish(e.readView(id, func(v *view) error {
-		repairStart, err := run.repairDamage(v, start)
-		if err != nil {
+		if err := run.repairFromSources(v, start); err != nil {
 			return err
 		}
-		if end, err := v.store.Verify(repairStart, v.extent.End, make([]byte, verifyBufferBytes)); end == repairStart {
+		if end, err := v.store.Verify(start, v.extent.End, make([]byte, verifyBufferBytes)); end == start {
 			return err
 		}
 		return nil
@@ -170,30 +164,6 @@ func (r *scrubRun) finish(err error) (repairedBytes uint64, _ error) {
 	return r.repairedBytes, translateError(err)
 }
 
-// scrubStore is scrubView for a store of a replica that has applied up to appliedEnd. If that is the zero position, the
-// frames may all be those of another log, and the log's own be taken for a torn tail. Only a source can tell.
-func (r *scrubRun) scrubStore(ctx context.Context, v *view, appliedEnd store.Position) error {
-	if err := r.scrubView(ctx, v); err != nil || appliedEnd.Byte > 0 {
-		return err
-	}
-	if mayBeForeign, err := v.store.MayEndInForeignFrames(); !mayBeForeign || err != nil {
-		return err
-	}
-	var isContradicted bool
-	for _, source := range r.sources {
-		if chunk, err := source(store.Position{}); err == nil && chunk.Start.Byte == 0 && len(chunk.Frames) > 0 {
-			if v.store.HasFirstFrameOf(chunk) {
-				return nil
-			}
-			isContradicted = true
-		}
-	}
-	if isContradicted {
-		r.recordDamage(&DamageError{cause: fmt.Errorf("%w: the other replicas have another first frame", store.ErrCorrupt)})
-	}
-	return ctx.Err()
-}
-
 // scrubView continues after damage that it cannot repair, because a source may have the later records.
 func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 	var lastRepair *store.Position
@@ -205,9 +175,9 @@ func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 			r.engine.options.Logger.Warn("repairing damaged frames from another replica",
 				"log", v.store.Name().Log, "error", cause)
 			lastRepair = &start
-			repairStart, err := r.repairDamage(v, start)
+			err := r.repairFromSources(v, start)
 			if err == nil {
-				return repairStart, nil
+				return start, nil
 			}
 			cause = errors.Join(cause, err)
 			if next, isSkipped := r.skipExpiredDamage(v, err); isSkipped {
@@ -241,23 +211,6 @@ func (r *scrubRun) recordDamage(damage *DamageError) {
 	if r.damage == nil || damage.Offset < r.damage.Offset {
 		r.damage = damage
 	}
-}
-
-// repairDamage repairs the invalid frame at start, and returns the position from which it rewrote the stream. If start
-// is not on a source's stream, the valid frames that lead to it from the zero position may be those of another log.
-func (r *scrubRun) repairDamage(v *view, start store.Position) (repairStart store.Position, err error) {
-	err = r.repairFromSources(v, start)
-	if !errors.Is(err, store.ErrDiverged) || !v.store.MayFollowForeignFrames(start) {
-		return start, err
-	}
-	if r.repairFromSources(v, store.Position{}) != nil {
-		return start, err
-	}
-	// A source that has diverged after a common beginning rewrites only the first frame, so the seek still ends at start.
-	if reached, _ := v.store.SeekOffset(start.Offset, v.extent.End); reached == start {
-		return start, err
-	}
-	return store.Position{}, nil
 }
 
 func (r *scrubRun) repairFromSources(v *view, start store.Position) (err error) {

@@ -49,11 +49,6 @@ func (a *applier) runApplyWorker() {
 // applySlice applies the entries of next with one write. hasTrimmed means that a checkpoint would free files.
 func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
 	log := next.log
-	if err := a.preserveUnlinkedRuns(log); isOutOfResources(err) {
-		return false, errApplyStalled
-	} else if err != nil {
-		return false, err
-	}
 	// The wait comes before the lock, so that it blocks neither checkpoints nor snapshots.
 	if slices.ContainsFunc(next.Entries, storesRecords) {
 		if err := a.waitForSpace(log); err != nil {

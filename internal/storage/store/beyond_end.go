@@ -13,6 +13,19 @@ import (
 // hasKeptBytes reports whether the file has bytes beyond the end of s that a write must preserve. It requires writeMutex.
 func (s *segment) hasKeptBytes() bool { return s.keptBytes.Load() > s.end.Byte-s.start.Byte }
 
+// MayKeepFramesAfter reports whether Truncate could remove frames that lie beyond both the end of the stream and streamByte.
+func (s *Store) MayKeepFramesAfter(streamByte uint64) bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	last := s.getActive()
+	if len(s.unconnected) == 0 {
+		return last.hasKeptBytes() && last.start.Byte+last.keptBytes.Load() > streamByte
+	}
+	opened, fileEnd, err := s.openSegmentFile(s.unconnected[len(s.unconnected)-1])
+	opened.close()
+	return err != nil || fileEnd > streamByte
+}
+
 // adoptUnconnected begins the unconnected segment whose file is for next, the frame at the end of the stream, and removes
 // those that next passes, because Open would take them for part of the stream. It requires writeMutex.
 func (s *Store) adoptUnconnected(next frame) (isAdopted bool, err error) {

@@ -13,6 +13,9 @@ const FirstRunGeneration = 1 << 32
 // ReplayedGeneration names the store of an archive that has the records of the WAL's entries. No replica's store reaches it.
 const ReplayedGeneration = FirstRunGeneration - 1
 
+// FirstVerifiedRunGeneration and the following generations name the copies of verified runs in an archive.
+const FirstVerifiedRunGeneration = 1 << 31
+
 // Run is a sequence of frames in one file that the hash chain links to each other. After a hole, the Offset and Timestamp
 // of Start are those of the first frame.
 type Run struct {

@@ -17,6 +17,20 @@ var ErrUnlinkedFirstFrames = errors.New("no hash links the log to the frames")
 // FirstFrameHash returns the trusted hash of the frame at the zero Position, for a checkpoint, or 0 if it is unknown.
 func (s *Store) FirstFrameHash() uint64 { return s.firstFrameHash.Load() }
 
+// TrustFirstFrame exempts the frames at the zero Position from the rule, for an export of unverified records.
+func (s *Store) TrustFirstFrame() error {
+	first, _, err := s.openSegmentFile(segmentName{})
+	defer first.close()
+	if err != nil {
+		return err
+	}
+	header, err := first.readAt(make([]byte, hashSize), 0)
+	if len(header) == hashSize {
+		s.firstFrameHash.Store(frame(header).hash())
+	}
+	return err
+}
+
 // checkFirstFrame applies the rule to first, the frame that an unmasked file has at the zero Position.
 func (s *segment) checkFirstFrame(first frame) error {
 	if err := first.verify(Position{}); err != nil {

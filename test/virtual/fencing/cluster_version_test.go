@@ -1,21 +1,15 @@
 package fencing
 
 import (
-	"encoding/binary"
-	"hash/crc32"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
-	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -24,28 +18,8 @@ import (
 // lowerClusterVersion stops all nodes and sets version in their catalogs. Version 3 rises again once all of
 // them run, and a lower one as soon as the catalog has a leader.
 func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
-	const checksumBytes, headerBytes = 4, 5
 	time.Sleep(checkpointTime)
-	for _, node := range f.Nodes {
-		node.Stop()
-		path := filepath.Join(virtual.DataDirectory, datadir.CatalogFileName)
-		content, err := vfs.ReadFile(node.Disk.Files(), path)
-		require.NoError(f.t, err)
-		state := &catalogv1.State{}
-		require.NoError(f.t, proto.Unmarshal(content[headerBytes:], state))
-		state.ClusterVersion = uint32(version)
-		if version == ids.ClusterVersion1 {
-			state.Tombstones = nil
-			for _, member := range state.Nodes {
-				member.MemoryLimitBytes = 0
-				member.KafkaAddress = ""
-			}
-		}
-		content, err = proto.MarshalOptions{}.MarshalAppend(content[:headerBytes], state)
-		require.NoError(f.t, err)
-		binary.BigEndian.PutUint32(content, crc32.Checksum(content[checksumBytes:], crc32.MakeTable(crc32.Castagnoli)))
-		require.NoError(f.t, vfs.WriteFileAtomic(node.Disk.Files(), path, content))
-	}
+	f.LowerClusterVersion(version)
 }
 
 // forceDeletionAtClusterVersion1 returns a stopped node of cluster version 1 with the only replica of a log that was

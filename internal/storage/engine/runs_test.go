@@ -2,10 +2,7 @@ package engine
 
 import (
 	"math"
-	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,10 +21,6 @@ func findIndexInGap(t *testing.T, h *history) uint64 {
 			return index
 		}
 	}
-}
-
-func listRunCopies(t *testing.T, fs vfs.FS) []string {
-	return slices.DeleteFunc(listFiles(t, fs), func(name string) bool { return filepath.Ext(name) != ".run" })
 }
 
 // requireLastFrame checks that n can supply the last frame of h to a repair.
@@ -49,17 +42,16 @@ func (n *testNode) requireLastFrame(h *history) {
 }
 
 // createInterruptedCatchUp returns the files, after a power loss, of a replica whose entries have continued its store into
-// a gap. That has removed the segments after the gap.
+// a gap.
 func createInterruptedCatchUp(t *testing.T, h *history) *vfs.MemFS {
 	fs := createStoreWithGap(t, h)
 	n := startReplica(t, fs, h, findIndexInGap(t, h))
 	n.waitForTrim()
 	n.close()
-	require.Len(t, listSegments(t, fs), 2)
 	return fs.CrashClone(nil)
 }
 
-func TestSegmentsAfterAGapServeRepairsUntilACheckpointCoversThem(t *testing.T) {
+func TestSegmentsAfterAGapServeRepairsUntilTheStreamReachesThem(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	for name, catchUp := range map[string]func(*testNode){
 		"entries": func(n *testNode) {
@@ -78,7 +70,6 @@ func TestSegmentsAfterAGapServeRepairsUntilACheckpointCoversThem(t *testing.T) {
 			n.waitForTrim()
 			n.requireLastFrame(h)
 			catchUp(n)
-			require.Empty(t, listRunCopies(t, fs))
 			n.requireHistory(testLog, h)
 		})
 	}
@@ -105,7 +96,7 @@ func TestCheckpointBeforeAGapDoesNotEndTheProtectionOfLaterSegments(t *testing.T
 	}
 }
 
-func TestFullDiskStallsEntriesThatWouldRemoveTheSegmentsAfterAGap(t *testing.T) {
+func TestEntriesOnAFullDiskKeepTheSegmentsAfterAGap(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	fs := vfs.NewFaultFS(createStoreWithGap(t, h))
 	n := startReplica(t, fs, h, 0)
@@ -113,27 +104,15 @@ func TestFullDiskStallsEntriesThatWouldRemoveTheSegmentsAfterAGap(t *testing.T) 
 	fs.SetFaults(vfs.Faults{DiskFull: true})
 	index := findIndexInGap(t, h)
 	n.Submit(testLog, h.getTask(0, index))
-	time.Sleep(4 * writeRetryInterval)
-	require.Zero(t, n.getIndex(n.applied, testLog))
-	require.Equal(t, expected, listSegments(t, fs))
+	n.waitForIndex(n.applied, testLog, index)
+	require.Subset(t, listSegments(t, fs), expected)
 
 	fs.SetFaults(vfs.Faults{})
-	n.waitForIndex(n.applied, testLog, index)
+	n.waitForTrim()
 	n.requireLastFrame(h)
 }
 
-func TestExpiredRunsDoNotStallEntriesOnAFullDisk(t *testing.T) {
-	h := newHistory(t, 1, 300)
-	fs := vfs.NewFaultFS(createStoreWithGap(t, h))
-	n := startReplica(t, fs, h, 0)
-	fs.SetFaults(vfs.Faults{DiskFull: true})
-	n.Submit(testLog, h.getTask(0, 1))
-	n.AnnounceTrim(testLog, uint64(len(h.records)))
-	n.waitForIndex(n.applied, testLog, 1)
-	require.Empty(t, listRunCopies(t, fs))
-}
-
-func TestArchivesHaveTheRecordsOfRunCopies(t *testing.T) {
+func TestArchivesHaveTheRecordsAfterAGap(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	origin := archive.Origin{Log: testLog, Replica: testReplica}
 	for name, createArchive := range map[string]func(*testNode, *archive.Directory) string{
@@ -142,11 +121,14 @@ func TestArchivesHaveTheRecordsOfRunCopies(t *testing.T) {
 			return archive.FormatID(testLog, testReplica)
 		},
 		"survivor": func(n *testNode, archives *archive.Directory) string {
-			records, err := n.FindUnlinkedRecords(testLog, n.getEnd().Offset)
+			runs, err := n.FindRunsAfterDamage(testLog, n.getEnd().Offset)
 			require.NoError(n.t, err)
-			id, err := archives.CopyUnlinked(origin, records)
+			id, err := archives.CopyRuns(origin, runs)
 			require.NoError(n.t, err)
-			require.NoError(n.t, n.DiscardRunCopies(testLog))
+			require.NoError(n.t, n.DiscardRunsAfterDamage(testLog))
+			runs, err = n.FindRunsAfterDamage(testLog, 0)
+			require.NoError(n.t, err)
+			require.Empty(n.t, runs)
 			return id
 		},
 	} {
@@ -159,44 +141,16 @@ func TestArchivesHaveTheRecordsOfRunCopies(t *testing.T) {
 			records, err := archives.ReadUnverifiedRecords(id, lastOffset)
 			require.NoError(t, err)
 			require.Equal(t, h.records[lastOffset:], records)
-			require.Empty(t, listRunCopies(t, fs))
 		})
 	}
 }
 
-func TestRunThatContinuesAnArchivesStoreDoesNotContradictIt(t *testing.T) {
+func TestSegmentsAfterAGapAreRemovedWithTheirLog(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	fs := createInterruptedCatchUp(t, h)
-	n := startReplica(t, fs, h, 0)
-	runs, err := n.directory.ListCopiedRuns(testLog)
-	require.NoError(t, err)
-	require.NotEmpty(t, runs)
-	for index := n.getIndex(n.applied, testLog) + 1; n.getEnd().Byte < runs[0].Start.Byte; index++ {
-		n.applyUpTo(testLog, h, index)
-	}
-	require.Equal(t, runs[0].Start, n.getEnd())
-	n.waitForTrim()
-	archives, err := archive.OpenDirectory(fs, "/archives")
-	require.NoError(t, err)
-	require.NoError(t, archives.Create(archive.Origin{Log: testLog, Replica: testReplica}, n.Engine))
-	records, err := archives.ReadRecords(archive.FormatID(testLog, testReplica), 0)
-	require.NoError(t, err)
-	require.Equal(t, h.records[:runs[0].Start.Offset], records)
-}
-
-func TestRunCopiesAreRemovedWithTheirLog(t *testing.T) {
-	h := newHistory(t, 1, 300)
-	fs := createInterruptedCatchUp(t, h)
-	copies := listRunCopies(t, fs)
-	require.NotEmpty(t, copies)
-	require.NoError(t, vfs.WriteFile(fs, filepath.Join(storePath, copies[0]+".tmp"), []byte("incomplete")))
 	orphaned := fs.CrashClone(nil)
 	startReplica(t, fs, h, 0).delete(testLog)
 	require.Empty(t, listFiles(t, fs))
-
-	for _, path := range listSegments(t, orphaned) {
-		require.NoError(t, orphaned.Remove(path))
-	}
 	require.NoError(t, startNode(t, orphaned).RemoveOrphans())
 	require.Empty(t, listFiles(t, orphaned))
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// UnlinkedSource holds the records that follow damage at the end of a store. engine.UnlinkedRecords implements it.
-type UnlinkedSource interface {
+// RunSource holds the records that follow damage at the end of a store. engine.Runs implements it.
+type RunSource interface {
 	Extents() map[uint64]store.Extent
 	CopyTo(destination *store.Directory) error
 }
 
-// CopyUnlinked durably copies source to a new archive, unless one has the same records, and returns that archive's ID.
+// CopyRuns durably copies source to a new archive, unless one has the same records, and returns that archive's ID.
 // The replica of source keeps running, so origin.Replica is replaced by an unused ID with node 0, which no replica has.
-func (d *Directory) CopyUnlinked(origin Origin, source UnlinkedSource) (id string, err error) {
+func (d *Directory) CopyRuns(origin Origin, source RunSource) (id string, err error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	extents := source.Extents()
