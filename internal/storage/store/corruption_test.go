@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -58,7 +59,7 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 // measureFrames returns the length of data, the content of a segment file, without its padding.
 func measureFrames(fileName string, data []byte) int {
 	_, name, _, _ := parseFileName(fileName)
-	end, _, _ := visitFrames(slices.Clone(data), name.start, name.salt, nil)
+	end, _, _ := visitFrames(slices.Clone(data), name.start, name.salt, math.MaxUint64, nil)
 	return int(end.Byte - name.start.Byte)
 }
 

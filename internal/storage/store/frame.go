@@ -17,6 +17,7 @@ const (
 	frameHeaderSize    = 42
 	version2HeaderSize = 72
 	hashSize           = 8
+	versionOffset      = 40
 
 	// MaxAnnotationSize is the largest Batch.Annotation.
 	MaxAnnotationSize = 255
@@ -39,7 +40,7 @@ func (f frame) previousHash() uint64 { return binary.LittleEndian.Uint64(f[8:]) 
 func (f frame) offset() uint64       { return binary.LittleEndian.Uint64(f[16:]) }
 func (f frame) timestamp() int64     { return int64(binary.LittleEndian.Uint64(f[24:])) }
 func (f frame) recordCount() uint32  { return binary.LittleEndian.Uint32(f[36:]) }
-func (f frame) version() uint8       { return f[40] }
+func (f frame) version() uint8       { return f[versionOffset] }
 func (f frame) isVersion1() bool     { return f.version() <= frameVersion1 }
 func (f frame) annotation() []byte   { return f[f.headerSize():f.bodyStart()] }
 func (f frame) body() []byte         { return f[f.bodyStart():] }

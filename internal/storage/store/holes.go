@@ -5,6 +5,7 @@ package store
 // to a trusted position.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -100,6 +101,10 @@ func (s *segment) findHoleBefore(invalid, known Position) (hole, error) {
 func (s *segment) findNextFrame(fromByte, endByte uint64) (start Position, found bool, err error) {
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
+	version := byte(frameVersion1)
+	if s.salt.hasVersion2() {
+		version = formatVersion
+	}
 	for windowByte := fromByte; windowByte < endByte; windowByte += scanBufferSize {
 		// The window overlaps the next one by the longest header.
 		sizeBytes := min(scanBufferSize+version2HeaderSize+MaxAnnotationSize, endByte-windowByte)
@@ -107,7 +112,11 @@ func (s *segment) findNextFrame(fromByte, endByte uint64) (start Position, found
 		if err != nil || len(data) == 0 {
 			return start, false, err
 		}
-		for index := range min(len(data)-frameHeaderSize+1, scanBufferSize) {
+		for index := 0; index+frameHeaderSize <= len(data); index++ {
+			distance := bytes.IndexByte(data[index+versionOffset:len(data)-1], version)
+			if index += distance; distance < 0 || index >= scanBufferSize {
+				break
+			}
 			header := frame(data[index:])
 			if !s.isPossibleHeader(header, windowByte+uint64(index)) {
 				continue
@@ -123,18 +132,14 @@ func (s *segment) findNextFrame(fromByte, endByte uint64) (start Position, found
 	return start, false, nil
 }
 
-// isPossibleHeader excludes most bytes without a read of the frame that they would begin.
+// isPossibleHeader excludes most bytes that have the version of a frame, without a read of that frame.
 func (s *segment) isPossibleHeader(header frame, streamByte uint64) bool {
 	if s.salt.hasVersion2() {
-		if header.version() != formatVersion {
-			return false
-		}
 		hash, isComplete := header.computeHash()
 		return isComplete && hash^s.salt.computeMask(streamByte) == header.hash()
 	}
 	// Each record takes at least one byte. The trimmed frames in a reused file have lower offsets.
-	return header.version() == frameVersion1 && header.offset()-s.start.Offset <= streamByte-s.start.Byte &&
-		header.timestamp() >= s.start.Timestamp
+	return header.offset()-s.start.Offset <= streamByte-s.start.Byte && header.timestamp() >= s.start.Timestamp
 }
 
 func (s *segment) hasFrameAt(start Position, endByte uint64) (found bool, err error) {

@@ -123,7 +123,6 @@ func (x *index) addHole(h hole) {
 	if len(x.starts) == 0 {
 		x.addStart(h.Start, blockSummary{})
 	}
-	x.lastSummary.maxEventTime = math.MaxInt64
 	x.holes = append(x.holes, h)
 	x.end = h.End
 }

@@ -40,7 +40,7 @@ func TestIndexSurvivesAPowerLossAfterASeal(t *testing.T) {
 	fs, s := writeIndexedFrames(t, newUnsealedModel(1, indexedFrameCount))
 	extent := s.Extent()
 	requireDurableIndex(t, fs, s, extent)
-	s.EndSegmentAt(extent.End)
+	endSegment(s)
 	for range 2 {
 		syncStore(t, s)
 		requireDurableIndex(t, fs, s, extent)
@@ -56,7 +56,7 @@ func TestIndexSurvivesAFailedSyncOfTheSealedIndex(t *testing.T) {
 		}
 		return nil
 	})
-	s.EndSegmentAt(s.Extent().End)
+	endSegment(s)
 	for range 3 {
 		syncStore(t, s)
 	}

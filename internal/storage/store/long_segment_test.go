@@ -32,6 +32,7 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 		x.addFrame(0, 1<<20, start, encoded)
 	}
 	addFrame(Position{}, []byte("first"))
+	firstFrameHash := x.end.Hash
 	addFrame(x.end, []byte("second"))
 	addFrame(Position{Byte: 1<<32 + 8, Offset: 100, Hash: 1}, key)
 	require.NoError(t, file.Close())
@@ -42,7 +43,7 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 	directory, err = OpenDirectory(options)
 	require.NoError(t, err)
 	defer directory.Close()
-	s, err := directory.Open(testName, Extent{End: x.end})
+	s, err := directory.OpenCheckpoint(testName, Extent{End: x.end}, nil, firstFrameHash)
 	require.NoError(t, err)
 	found, err := s.LookupKey(key, Query{Until: math.MaxUint64, MaxRecords: 10, MaxBytes: 1000}, x.end)
 	require.NoError(t, err)

@@ -250,3 +250,10 @@ func listFiles(t testing.TB, fs vfs.FS) []string {
 	require.NoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, spareSuffix) })
 }
+
+// endSegment closes the active segment without a seal.
+func endSegment(s *Store) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.beginSegment()
+}

@@ -11,14 +11,13 @@ import (
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const removedMarker = "deleted!"
 
 func writeSyncedValue(t *testing.T, s *Store, value []byte) {
 	start := s.Extent().End
-	frames, _ := AppendFrame(nil, start, Batch{RecordCount: 1, Records: record.Append(nil, record.Record{Value: value})})
+	frames, _ := AppendRecordsFrame(nil, start, Batch{RecordCount: 1, Records: record.Append(nil, record.Record{Value: value})}, Progress{})
 	_, err := s.Write(Chunk{Start: start, Frames: frames})
 	require.NoError(t, err)
 	syncStores(t, s)
@@ -91,7 +90,7 @@ func TestReusedFileThatGrowsOrEndsAfterARestartKeepsNoTrimmedRecord(t *testing.T
 			fs := vfs.NewMemFS()
 			s := openStoreWithReusedFile(t, fs)
 			if isEnded {
-				s.EndSegmentAt(s.Extent().End)
+				endSegment(s)
 				writeSyncedValue(t, s, []byte("next segment"))
 			}
 			fs = fs.CrashClone(nil)
@@ -149,25 +148,33 @@ func checkDataAfterLastFrame(t *testing.T, fs vfs.FS, s *Store, expectedEnd Posi
 	return hasData
 }
 
+// runForEachPadding lets the last frame of a reused file end at each offset around the end of a block.
+func runForEachPadding(t *testing.T, test func(t *testing.T, fs vfs.FS, s *Store, valueBytes int)) {
+	for paddingBytes := range 2 * endMarkerSize {
+		synctest.Test(t, func(t *testing.T) {
+			fs := vfs.NewMemFS()
+			s := openStoreWithReusedFile(t, fs)
+			// The lengths of a record's fields take four bytes.
+			test(t, fs, s, 3*vfs.BlockBytes-paddingBytes-int(s.getActive().buffer.end)-version2HeaderSize-4)
+		})
+	}
+}
+
 func TestOldContentOfAReusedFileIsNoUnreadableTail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := vfs.NewMemFS()
-		s := openStoreWithReusedFile(t, fs)
-		hasData := checkDataAfterLastFrame(t, fs, s, s.Extent().End)
-		knownbug.ExpectFailure(t, "imports-2", func(t require.TestingT) { require.False(t, hasData) })
+	runForEachPadding(t, func(t *testing.T, fs vfs.FS, s *Store, valueBytes int) {
+		writeSyncedValue(t, s, make([]byte, valueBytes))
+		require.False(t, checkDataAfterLastFrame(t, fs, s, s.Extent().End))
 	})
 }
 
 func TestLostWriteInAReusedFileIsAnUnreadableTail(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := vfs.NewMemFS()
-		s := openStoreWithReusedFile(t, fs)
+	runForEachPadding(t, func(t *testing.T, fs vfs.FS, s *Store, valueBytes int) {
 		end, active := s.Extent().End, s.getActive()
 		blockOffset := vfs.AlignDown(end.Byte - active.start.Byte)
 		staleBlock, err := active.data.readAt(make([]byte, vfs.BlockBytes), blockOffset)
 		require.NoError(t, err)
-		writeSyncedValue(t, s, bytes.Repeat([]byte("x"), 5000))
-		// The zero padding of staleBlock replaces the header of the synced frame.
+		writeSyncedValue(t, s, bytes.Repeat([]byte("x"), valueBytes))
+		// The padding of staleBlock replaces the header of the synced frame.
 		require.NoError(t, active.data.writeAt(staleBlock, blockOffset))
 		require.True(t, checkDataAfterLastFrame(t, fs, s, end))
 	})

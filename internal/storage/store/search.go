@@ -130,7 +130,7 @@ func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64,
 	}
 	for i, start := range x.starts {
 		end := x.getBlockEnd(i)
-		if end.Offset > firstOffset && x.getSummary(i).maxEventTime >= eventTime {
+		if end.Offset > firstOffset && (x.getSummary(i).maxEventTime >= eventTime || len(x.holes) > 0) {
 			if offset, found, err = v.scanEventTime(start, min(end.Byte, v.limit), eventTime, firstOffset); found || err != nil {
 				break
 			}

@@ -161,8 +161,10 @@ func (s *segment) truncateOldContent() {
 	writtenBytes := s.buffer.start
 	s.store.mutex.RUnlock()
 	s.isReused = false
-	s.keptBytes.Store(0)
-	_ = s.data.shrink(vfs.AlignUp(writtenBytes))
+	if s.keptBytes.Swap(0) == 0 {
+		writtenBytes = vfs.AlignUp(writtenBytes) // The padding has no old content.
+	}
+	_ = s.data.shrink(writtenBytes)
 }
 
 // truncateFormerContent does for the files that Open has found what the timers of an earlier process may not have done.

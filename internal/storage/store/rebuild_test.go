@@ -52,7 +52,9 @@ func TestOnlyLookupsThatReachUnindexedDamageFail(t *testing.T) {
 		s, _ = openCountedStore(t, fs, s.Extent())
 		for low := frameCount; low < 4*frameCount; low += frameCount {
 			m.requireLookupsAroundDamage(t, s, random, firstIndex, lastIndex)
-			s.EndSegmentAt(m.positions[3*frameCount])
+			if low == 3*frameCount {
+				endSegment(s)
+			}
 			m.writeFrames(t, s, low, low+frameCount)
 			syncStore(t, s)
 		}
@@ -67,10 +69,11 @@ func TestOnlyLookupsThatReachUnindexedDamageFail(t *testing.T) {
 }
 
 func TestLookupDoesNotIndexFramesOfAnotherStreamAfterDamage(t *testing.T) {
-	m, other := buildKeyedStream([]byte("a")), buildKeyedStream([]byte("b"))
-	s, end := openWithoutCheckpoint(t, Position{}, m.stream)
-	require.NoError(t, s.getActive().data.writeAt(other.stream[m.positions[2].Byte:], m.positions[2].Byte))
-	_, stores := openStores(t, Options{FS: s.directory.options.FS}, 1, s.Extent())
-	_, err := stores[0].LookupKey([]byte{5}, Query{From: 4, Until: end.Offset, MaxRecords: 1, MaxBytes: 999}, end)
-	require.ErrorIs(t, err, ErrCorrupt)
+	runForEachFormat(t, allFormats, func(t *testing.T, format fileFormat) {
+		m, s := createKeyedStore(t, format, "a")
+		_, other := createKeyedStore(t, format, "b")
+		writeFile(t, s, readFile(t, other)[m.positions[2].Byte:], m.positions[2].Byte)
+		_, err := restartStore(t, s).LookupKey([]byte{5}, Query{From: 4, Until: keyedFrameCount, MaxRecords: 1, MaxBytes: 999}, m.getEnd())
+		require.ErrorIs(t, err, ErrCorrupt)
+	})
 }
