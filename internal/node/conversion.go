@@ -34,7 +34,8 @@ func (n *Node) convertStores() {
 		})
 	}
 	for interval := conversionInterval; timer.Wait(n.ctx, interval); {
-		if remainingBytes = n.countUnconvertedBytes(); remainingBytes == 0 {
+		remainingBytes = n.countUnconvertedBytes()
+		if remainingBytes == 0 {
 			if convertedBytes > 0 {
 				logger.Info("converted all stored records to the current format", "converted_bytes", convertedBytes)
 			}

@@ -60,7 +60,8 @@ func readCounterpart(files []storeFile, file storeFile, fileOffset int) (content
 func (s *foreignScenario) overwriteBlock(blockIndex int, content foreignContent) bool {
 	for _, file := range s.files {
 		fileOffset := blockIndex * vfs.BlockBytes
-		if blockIndex -= file.countBlocks(); blockIndex >= 0 {
+		blockIndex -= file.countBlocks()
+		if blockIndex >= 0 {
 			continue
 		}
 		damaged := slices.Clone(file.content)
@@ -195,7 +196,8 @@ func TestForeignContent(t *testing.T) {
 			for _, outcome := range slices.Sorted(maps.Keys(foreignOutcomes)) {
 				for _, kind := range slices.Sorted(maps.Keys(foreignContents)) {
 					for blockIndex := range blockCount {
-						if caseIndex++; caseIndex%*stride != 0 {
+						caseIndex++
+						if caseIndex%*stride != 0 {
 							continue
 						}
 						name := fmt.Sprintf("converted=%t/wal=%t/%s/%s/%d", isConverted, hasWAL, outcome, kind, blockIndex)

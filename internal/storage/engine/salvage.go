@@ -54,7 +54,8 @@ func (e *Engine) salvageState(source *store.Store, replayed *appliedState, index
 		records.FirstBytes = end.FirstTotalBytes
 	}
 	if seal := end.LastSeal; seal != nil && seal.Index > replayed.index {
-		if records.Earlier, err = sequencer.DecodeAppliedState(seal.SequencerState); err != nil {
+		records.Earlier, err = sequencer.DecodeAppliedState(seal.SequencerState)
+		if err != nil {
 			return nil, err
 		}
 	}
