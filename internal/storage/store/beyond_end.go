@@ -122,11 +122,11 @@ func (s *Store) listLastSegments() (names []segmentName, end Position) {
 	return append(names, s.unconnected...), end
 }
 
-// ExportUnlinked is Export for a position beyond the end of the stream. The hash of from links the frames to the caller's.
+// ExportUnlinked is Export for a position at or beyond the end of the stream. The hash of from links the frames to the caller's.
 func (s *Store) ExportUnlinked(from Position, buffer []byte) (chunk Chunk, err error) {
 	names, end := s.listLastSegments()
 	names = slices.DeleteFunc(names, func(name segmentName) bool { return name.start.Byte > from.Byte })
-	if chunk.Start = from; from.Byte > end.Byte {
+	if chunk.Start = from; from.Byte >= end.Byte {
 		source, fileEnd, openErr := s.openSegmentFile(names[len(names)-1])
 		defer source.close()
 		if err = openErr; err == nil && from.Byte < fileEnd {

@@ -31,12 +31,16 @@ func findLastHole(holes []hole, firstOffset, limit uint64) (last hole, found boo
 }
 
 func (s *segment) newHoleError(h hole) error {
-	s.store.reportDamage()
+	s.store.reportDamage(h.Start)
 	return fmt.Errorf("%s: %w: no valid frame from stream byte %d to %d", s.data.path, ErrCorrupt, h.Start.Byte, h.End.Byte)
 }
 
-func (s *Store) reportDamage() {
-	if onDamage := s.directory.options.OnDamage; onDamage != nil {
+// reportDamage leaves out what RecordDamage has noted, whose repair is retried without a scrub.
+func (s *Store) reportDamage(invalid Position) {
+	s.mutex.RLock()
+	isRecorded := slices.ContainsFunc(s.damage, func(damaged Extent) bool { return damaged.Contains(invalid) })
+	s.mutex.RUnlock()
+	if onDamage := s.directory.options.OnDamage; onDamage != nil && !isRecorded {
 		onDamage(s.name.Log, ErrCorrupt)
 	}
 }
@@ -68,7 +72,7 @@ func (v view) scanAroundHoles(from Position, limit uint64, canSkip func(hole) bo
 
 // findHole returns the hole that begins at position invalid. It ends at the next indexed position at the latest.
 func (v view) findHole(invalid Position) (hole, error) {
-	v.store.reportDamage()
+	v.store.reportDamage(invalid)
 	known := v.end
 	for _, position := range slices.Concat(v.store.loadStarts(v), v.marks) {
 		if position.Byte > invalid.Byte && position.Byte < known.Byte {

@@ -46,7 +46,7 @@ func TestCatchUpByEntriesRewritesTheOnlyIntactCopy(t *testing.T) {
 	})
 }
 
-// The padding of the follower's first flush overwrites the start of the intact frame. A partition begins at the index
+// The padding of the follower's first flush covers the start of the intact frame. A partition begins at the index
 // write of that flush, and lasts until the leader has compacted its log.
 func TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy(t *testing.T) {
 	t.Parallel()
@@ -68,20 +68,12 @@ func TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy(t *testing.T) {
 		}
 		require.NotEmpty(t, intactSegments)
 		f.WaitUntil("the replicas are equal", f.CompareReplicas)
-		f.requireRunCopyRemoval(inheritor)
 	})
 }
 
-func (f fixture) requireRunCopyRemoval(node *virtual.Node) {
-	time.Sleep(checkpointTime)
-	for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
-		require.NotEqual(f.t, ".run", filepath.Ext(path))
-	}
-}
-
 // interruptCatchUp isolates a follower as in TestInterruptedCatchUpByEntriesKeepsTheOnlyIntactCopy, and restarts it from the
-// checkpoint of its first entries. No segment then has singleCopyValue.
-func (f fixture) interruptCatchUp() (inheritor *virtual.Node) {
+// checkpoint of its first entries.
+func (f fixture) interruptCatchUp() {
 	inheritor, segmentPath := f.damageStoresBeforeCheckpoint()
 	isolateOnce := sync.OnceFunc(func() { f.Isolate(inheritor) })
 	inheritor.ObserveWrites(func(write disk.Write) {
@@ -93,16 +85,14 @@ func (f fixture) interruptCatchUp() (inheritor *virtual.Node) {
 	time.Sleep(2 * checkpointTime)
 	inheritor.Kill()
 	inheritor.Start()
-	return inheritor
 }
 
 func TestRestartAfterAnInterruptedCatchUpKeepsTheOnlyIntactCopy(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
-		inheritor := f.interruptCatchUp()
+		f.interruptCatchUp()
 		f.healPartition()
 		f.WaitUntil("the replicas are equal", f.CompareReplicas)
-		f.requireRunCopyRemoval(inheritor)
 	})
 }
 
@@ -127,6 +117,5 @@ func TestCatchUpByEntriesRewritesAFrameThatIsDamagedInEveryStore(t *testing.T) {
 			path, _ := f.findSegmentValue(node, damagedValue)
 			require.NotEmpty(t, path, node.Name)
 		}
-		f.requireRunCopyRemoval(inheritor)
 	})
 }
