@@ -79,7 +79,7 @@ func TestArchiveExportNamesMissingOffsets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory, err := archive.OpenDirectory(vfs.NewMemFS(), "/archives")
 			require.NoError(t, err)
-			id, err := directory.CopyUnlinked(archive.Origin{Log: archivedLog, SharedOffset: test.sharedOffset}, test.stores)
+			id, err := directory.CopyRuns(archive.Origin{Log: archivedLog, SharedOffset: test.sharedOffset}, test.stores)
 			require.NoError(t, err)
 			var output bytes.Buffer
 			command := &cobra.Command{}
@@ -180,7 +180,7 @@ func TestExportOfADataDirectoryChangesNoFile(t *testing.T) {
 	dataDirectory := t.TempDir()
 	directory, err := archive.OpenDirectory(vfs.OS, filepath.Join(dataDirectory, archive.DirectoryName))
 	require.NoError(t, err)
-	id, err := directory.CopyUnlinked(archive.Origin{Log: archivedLog}, singleRecordStores{0: 5})
+	id, err := directory.CopyRuns(archive.Origin{Log: archivedLog}, singleRecordStores{0: 5})
 	require.NoError(t, err)
 	storePath := filepath.Join(dataDirectory, archive.DirectoryName, id)
 	// A node that opens the store truncates the invalid index, and removes the orphaned index and the trimmed segment.
