@@ -29,7 +29,7 @@ func TestDefaults(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "127.0.0.1:7400", settings.Address)
 	require.Equal(t, Settings{
-		BacklogLimitBytes: 64 * MiB, BacklogLimitEntries: 100_000, MemoryLimit: GiB, MaxAppendBytes: MiB,
+		BacklogLimitBytes: 64 * MiB, BacklogLimitEntries: 100_000, MemoryLimit: GiB, MaxAppendBytes: MiB, SegmentBytes: 64 * MiB,
 		RepairAfter: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
 	}, settings.Settings)
 }
@@ -74,6 +74,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 		"backlog-limit-bytes: 1MiB":                      "below the minimum 2MiB",
 		"backlog-limit-entries: 0":                       "backlog-limit-entries=0",
 		"max-append-bytes: 5MiB":                         "max-append-bytes=5MiB",
+		"segment-bytes: 63KiB":                           "segment-bytes=63KiB must be between 64KiB and 1GiB",
 		"repair-after: 0s":                               "repair-after=0s",
 		"zone: a\n---\nname: b":                          "several YAML documents",
 		"data-dir: ~/weir":                               "only a shell expands",
