@@ -201,8 +201,10 @@ type pendingAppend struct {
 
 	state appendState
 	// numbered is true while the append holds sequence in the producer's current epoch.
-	numbered     bool
-	sequence     uint64
+	numbered bool
+	sequence uint64
+	// reliesOnKey means that the append is sent without a number, and its idempotency key protects its retries.
+	reliesOnKey  bool
 	attemptCount uint32
 	sendTime     time.Duration
 	// inFlight is true while the latest attempt awaits its result.

@@ -30,6 +30,7 @@ type Client struct {
 
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
+	entries         *entrySet
 	binding         clusterBinding
 	producers       sync.Map // Log name to *producer.
 	logNames        sync.Map // Log ID to name.
@@ -66,6 +67,7 @@ func New(servers []string, options ...Option) (*Client, error) {
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.resolver = newRouteResolver(c)
+	c.entries = newEntrySet(c)
 	for _, address := range servers {
 		c.binding.servers = append(c.binding.servers, c.getNode(address))
 	}
@@ -121,6 +123,7 @@ func (c *Client) Close() error {
 		value.(*producer).close()
 		return true
 	})
+	c.entries.close()
 	c.endLifetime()
 	c.goroutines.Wait()
 	return c.adminConnection.Close()

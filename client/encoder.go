@@ -42,11 +42,14 @@ func newEncodedBatch(sizeBytes int) *encodedBatch {
 
 // appendEnvelope holds the fields of a StreamAppend that the client chooses.
 type appendEnvelope struct {
+	// log is the name, if logID is 0.
+	log                string
 	logID              uint64
 	recoveryGeneration uint32
 	timeout            time.Duration
 	// sendTimeMs is the start of timeout on the node's clock.
-	sendTimeMs uint64
+	sendTimeMs   uint64
+	minKeyWindow time.Duration
 	// A producerID of 0 sends the append without a sequence number.
 	producerID          uint64
 	epoch               uint32
@@ -156,7 +159,9 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	}
 	message := &e.message
 	message.RequestId = requestID
+	message.Log = envelope.log
 	message.LogId = envelope.logID
+	message.MinKeyWindowMs = uint32(min(envelope.minKeyWindow.Milliseconds(), math.MaxUint32))
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))
 	message.RecoveryGeneration = envelope.recoveryGeneration
 	message.SendTimeMs = envelope.sendTimeMs

@@ -94,9 +94,6 @@ func (n *node) run() {
 			}
 		}
 		failure := n.runSession(direct)
-		if !direct.hasNamedCluster.Load() && n.session.Load() == nil {
-			n.client.binding.recordUnreachable(n)
-		}
 		if !isPermanent(failure) && !isCertificateFailure(failure) {
 			n.needsTrial.notify()
 		}
@@ -113,6 +110,12 @@ func (n *node) runSession(s *session) *weirv1.Error {
 		n.lastFailure.Store(failure)
 	}
 	n.session.CompareAndSwap(s, nil)
+	if s.onConnect != nil && !s.hasNamedCluster.Load() && n.session.Load() == nil {
+		n.client.binding.recordUnreachable(n)
+	}
+	if s.onEnd != nil {
+		s.onEnd()
+	}
 	s.failAttempts(failure)
 	return failure
 }

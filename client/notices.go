@@ -26,7 +26,7 @@ func (p *producer) followLeader(leader *node) {
 	p.mutex.Lock()
 	defer p.unlock()
 	p.route.setLeader(leader)
-	if p.target.session != nil && p.target.session.node == leader && !p.interrupted {
+	if current := p.target.session; current != nil && (current.isEntry.Load() || (current.node == leader && !p.interrupted)) {
 		return
 	}
 	now := p.client.getTime()

@@ -66,6 +66,11 @@ type producer struct {
 	// registeredUntil is the time after which the log may soon forget the producer.
 	registeredUntil time.Duration
 
+	// numberedUntil is the time before which no append relies on its key alone; see unnumbered.go.
+	numberedUntil time.Duration
+	// unnumbered, if not nil, is the append without a number of which an attempt may be stored until its deadline.
+	unnumbered *pendingAppend
+
 	// target.session is nil until the round has selected a node. target.logID outlives the round.
 	target      target
 	interrupted bool
@@ -150,6 +155,9 @@ func (p *producer) enqueueAppend(pending *pendingAppend) {
 	}
 	p.latestDeadline = max(p.latestDeadline, pending.deadline)
 	p.deadlineDisorder = max(p.deadlineDisorder, p.latestDeadline-pending.deadline)
+	if len(p.queue) > 0 {
+		p.numberedUntil = max(p.numberedUntil, pending.submitTime+pipelineMemory)
+	}
 	p.queue = append(p.queue, pending)
 }
 
@@ -212,6 +220,9 @@ func (p *producer) dropSettledPrefix() {
 }
 
 func (p *producer) sendQueue(now time.Duration) {
+	if len(p.queue) > 0 && p.sentCount == 0 && p.inFlightCount == 0 && p.client.entries.getMode() == modeEntry {
+		p.target.session = nil // The entry node may have changed.
+	}
 	for p.sentCount < min(len(p.queue), maxWindow) && p.inFlightCount < p.window &&
 		(!p.probing || p.inFlightCount == 0) {
 		pending := p.queue[p.sentCount]
@@ -242,7 +253,14 @@ func (p *producer) sendQueue(now time.Duration) {
 // assignSequence returns false if pending must wait for the appends of the previous epoch, which the
 // first append of a new epoch would fence.
 func (p *producer) assignSequence(pending *pendingAppend, now time.Duration) bool {
-	if pending.numbered || !p.client.config.retriesEnabled {
+	if pending.numbered || pending.reliesOnKey || !p.client.config.retriesEnabled {
+		return true
+	}
+	if p.awaitsUnnumberedAttempt(now) {
+		return false
+	}
+	pending.reliesOnKey = p.canRelyOnKey(pending, now)
+	if pending.reliesOnKey {
 		return true
 	}
 	needsRegistration := p.client.registrations.NeedsRegistration(now, p.registeredUntil)
@@ -278,7 +296,7 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 		logID:               p.target.logID,
 		recoveryGeneration:  p.target.recoveryGeneration,
 		timeout:             pending.deadline - now,
-		sendTimeMs:          p.target.session.clock.convertTime(now),
+		sendTimeMs:          p.target.session.clock.ConvertTime(now),
 		producerID:          p.id,
 		epoch:               p.epoch,
 		sequence:            pending.sequence,
@@ -289,7 +307,13 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	// at the server and interrupt every round before the younger appends are sent.
 	isExpiringAfterFailure := p.lastFailure != nil && p.client.config.retriesEnabled &&
 		pending.isNearDeadline(now+2*p.roundTripTime)
-	if pending.state == stateOrphaned || isExpiringAfterFailure {
+	if envelope.logID == 0 {
+		envelope.log = p.route.log
+	}
+	if pending.reliesOnKey {
+		envelope.producerID = 0
+		envelope.minKeyWindow = pending.deadline - pending.submitTime + keyWindowMargin
+	} else if pending.state == stateOrphaned || isExpiringAfterFailure {
 		envelope.timeout = max(envelope.timeout, p.client.config.appendTimeout)
 	}
 	sent := attempt{
@@ -300,12 +324,20 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 		p.handleFailure(pending, failure, now)
 		return
 	}
+	if pending.attemptCount == 0 && p.client.entries.getMode() == modeEntry {
+		p.client.entries.countAppend()
+	}
+	p.recordAttemptExpiry(pending, now+envelope.timeout)
 	pending.attemptCount = sent.number
 	pending.sendTime = now
 	pending.inFlight = true
 	p.sentCount++
 	p.inFlightCount++
 	p.scheduleTimer(now+p.getStallTimeout(), now)
+	if p.target.session.isEntry.Load() && p.route.findDirectSession() != nil {
+		p.interrupted = true
+		p.resumeTime = now
+	}
 }
 
 // getStallTimeout returns how long an attempt may stay unanswered. Without retries, giving up before the

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -49,9 +50,9 @@ func (c *Client) reportOutcomes() {
 	var reportTime time.Duration
 	for c.hasOutcomes.wait(c.lifetime) && waitForDelay(c.lifetime, outcomes.ReportInterval, nil) {
 		outcomes.Merge(unreported, c.outcomes.Take())
-		recipient := c.findBestSession(nil)
+		recipient := cmp.Or(c.entries.primary.Load(), c.findBestSession(nil))
 		// The reports of thousands of publishers cost as much as their appends. One per window keeps the rates right.
-		if recipient != nil && recipient.hasManyClients.Load() && unreported.MissedCount == 0 &&
+		if recipient != nil && (recipient.hasManyClients.Load() || recipient.isEntry.Load()) && unreported.MissedCount == 0 &&
 			c.getTime() < reportTime+outcomes.WindowDuration {
 			c.hasOutcomes.notify()
 			continue

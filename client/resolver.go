@@ -121,6 +121,10 @@ func (r *routeResolver) resolveRoutes(routes []*route) {
 
 // connectNextNode starts to connect to one more known node, because those with a session may be cut off.
 func (r *routeResolver) connectNextNode() {
+	if r.client.entries.getMode() != modeDirect {
+		r.client.entries.reportFailure(r.client.entries.primary.Load())
+		return
+	}
 	nodes := r.client.listNodes()
 	for range nodes {
 		r.nextConnection++
@@ -157,8 +161,11 @@ func (r *routeResolver) fetchRoutes(request *weirv1.GetRoutesRequest) ([]*weirv1
 	return response.Routes, nil
 }
 
-// selectSession prefers the sessions that exist, and connects to every known node only if there is none.
+// selectSession prefers the sessions that exist, and starts to connect only if there is none.
 func (r *routeResolver) selectSession() (*session, *weirv1.Error) {
+	if r.client.entries.getMode() != modeDirect {
+		return r.client.entries.selectSession()
+	}
 	nodes := r.client.listNodes()
 	for range nodes {
 		r.nextNode++

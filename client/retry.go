@@ -29,10 +29,17 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	pending := sent.pending
 	failure := result.Error
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
+	if p.target.logID == 0 {
+		p.target.logID = p.route.getLogID() // The route precedes the result of an append that names its log.
+	}
 	switch {
+	case pending.reliesOnKey && failure != nil:
+		p.handleUnnumberedFailure(sent, failure, now)
 	case failure == nil:
 		p.roundTripTime = now - pending.sendTime
-		p.registeredUntil = now + weirv1.ProducerRegistrationInterval
+		if !pending.reliesOnKey {
+			p.registeredUntil = now + weirv1.ProducerRegistrationInterval
+		}
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil, now)
 	case weirv1.IsDecision(failure.Code):
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure), now)
@@ -70,6 +77,7 @@ func (p *producer) endAttempt(pending *pendingAppend) {
 // decideAppend accepts the log's decision from any attempt, since by rule 1 all attempts get the same one.
 func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error, now time.Duration) {
 	p.endAttempt(pending)
+	p.forgetUnnumbered(pending) // Its other attempts would meet its key.
 	p.completeAppend(pending, stateDecided, result, err)
 	p.growWindow(now)
 	if !p.interrupted {
@@ -143,6 +151,9 @@ func (p *producer) failAppend(pending *pendingAppend, err error) {
 // abandonAppend completes an active append whose caller has stopped waiting.
 func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.Duration) {
 	switch {
+	case pending.mayBeStored() && pending.reliesOnKey:
+		p.completeAppend(pending, stateDecided, AppendResult{}, p.route.newTimeoutError(reason, p.lastFailure))
+		p.endAttempt(pending)
 	case pending.mayBeStored():
 		p.completeAppend(pending, stateOrphaned, AppendResult{}, p.route.newTimeoutError(reason, p.lastFailure))
 	case errors.Is(reason, context.DeadlineExceeded) && p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY:
@@ -201,7 +212,12 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
 		p.probing = true
-		isRedirected := p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
+		isRedirected := failure.LeaderAddress != ""
+		if !p.target.session.isEntry.Load() {
+			isRedirected = p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
+		} else if !isRedirected {
+			p.client.entries.reportFailure(p.target.session)
+		}
 		// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
 		p.followedRedirect = isRedirected && !p.followedRedirect
 		if p.followedRedirect {
@@ -273,7 +289,7 @@ func (p *producer) releaseSequences(keptCount int) {
 	released := p.queue[keptCount:min(len(p.queue), maxWindow)]
 	for _, pending := range released {
 		pending.numbered = false
-		pending.uncertain = false
+		pending.uncertain = pending.uncertain && pending.reliesOnKey
 		if pending.state == stateOrphaned {
 			p.completeAppend(pending, stateWithdrawn, AppendResult{}, nil)
 		}
@@ -284,7 +300,7 @@ func (p *producer) releaseSequences(keptCount int) {
 
 // selectTarget sets p.target, or fails appends, or interrupts the round. first is the next append to send.
 func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
-	selected, failure, validUntil := p.route.selectTarget(first.submitTime)
+	selected, failure, validUntil := p.route.selectAppendTarget(first.submitTime)
 	switch {
 	case isPermanent(failure):
 		p.failAppends(convertFailure(failure), func(pending *pendingAppend) bool { return pending.submitTime <= validUntil })
@@ -292,7 +308,7 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		p.resumeTime = now
 	case failure != nil:
 		p.awaitRouteChange(failure)
-	case selected.logID != p.target.logID:
+	case selected.logID != p.target.logID && p.target.logID != 0:
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
 		p.releaseSequences(0)

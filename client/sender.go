@@ -41,7 +41,7 @@ func (s *session) computeDueTime(now time.Duration) time.Duration {
 	if followsAnswer || interval == 0 {
 		return now
 	}
-	return s.clock.roundUp(max(now, s.nextSendTime), s.batchPeriod)
+	return s.clock.RoundUp(max(now, s.nextSendTime), s.batchPeriod)
 }
 
 // recordSend allows one write per batch interval on average. A session may run one interval ahead, so that the jitter
@@ -83,7 +83,7 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 		s.mutex.Unlock()
 		err := s.encoder.sendAttempts(taken, takenBytes, send, s.forgetAttempt)
 		if err == nil && probeBytes > 0 {
-			err = send(s.encodeProbe(probeBytes))
+			err = send(encodeProbe(probeBytes))
 		}
 		if err != nil {
 			return // receiveResponses gets the stream's status.
@@ -95,11 +95,9 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 	}
 }
 
-func (s *session) encodeProbe(sizeBytes int) *encodedBatch {
+func encodeProbe(sizeBytes int) *encodedBatch {
 	batch := newEncodedBatch(fieldPrefixBytes + sizeBytes)
-	if !s.hasOldNode() {
-		*batch = protowire.AppendTag(*batch, probeFieldNumber, protowire.BytesType)
-		*batch = protowire.AppendBytes(*batch, make([]byte, sizeBytes))
-	}
+	*batch = protowire.AppendTag(*batch, probeFieldNumber, protowire.BytesType)
+	*batch = protowire.AppendBytes(*batch, make([]byte, sizeBytes))
 	return batch
 }

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/nodeclock"
 	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
@@ -27,16 +29,22 @@ const (
 	maxResultsPerLock = 1024
 )
 
+var errNotSent = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the append was not sent")
+
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
 // old one may be deep in retransmission backoff when a partition heals.
 type session struct {
 	node *node
 	// relay is the session with another node that carries this one, or nil.
-	relay    *session
+	relay *session
+	// entryRequest is the value of weirv1.EntryHeader, or "". It is set before run.
+	entryRequest string
+	// isEntry is that of the first response. Such a session belongs to the client's entrySet, and not to node.
+	isEntry  atomic.Bool
 	lifetime context.Context
 	end      context.CancelCauseFunc
-	// onConnect, if not nil, runs at the first response.
-	onConnect func()
+	// onConnect, if not nil, runs at the first response, and onEnd before the last attempts fail.
+	onConnect, onEnd func()
 	// answered is closed and replaced, under mutex, by the first response and by each answer to a probe.
 	answered chan struct{}
 	// service is set before the session is published in node.session.
@@ -50,16 +58,20 @@ type session struct {
 	hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
+	// isSilent means that nothing has arrived for as long as makes a probe late.
+	isSilent atomic.Bool
 	// hasNamedCluster means that a response had a cluster ID.
 	hasNamedCluster atomic.Bool
 	// hasManyClients is that of the latest response.
 	hasManyClients atomic.Bool
+	// checksKeyWindows means that the cluster knows StreamAppend.min_key_window_ms.
+	checksKeyWindows atomic.Bool
 	// transmitTime is the latest time.Duration at which the node responded while a probe had been on its way for the
 	// silence timeout. The appends before that probe were then still being transmitted.
 	transmitTime atomic.Int64
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
 	recentBytes atomic.Int64
-	clock       nodeClock
+	clock       nodeclock.Clock
 	// congestion is the refusal of a full queue, built once because overload returns it for every append.
 	congestion *weirv1.Error
 
@@ -99,6 +111,11 @@ type session struct {
 	probeStartBytes, queuedBytes int64
 	// callCount counts the unary calls and the readers that wait for the node.
 	callCount int
+	// wasUsed is set by each append and call, and cleared by closeIfUnused.
+	wasUsed bool
+	// streamCount and standbyAddresses are the latest that an entry node has reported.
+	streamCount      int
+	standbyAddresses []string
 }
 
 func newSession(target *node, relay *session) *session {
@@ -108,6 +125,7 @@ func newSession(target *node, relay *session) *session {
 	s.relay = relay
 	s.answered = make(chan struct{})
 	s.isProbing = true
+	s.wasUsed = true
 	s.lifetime, s.end = context.WithCancelCause(target.client.lifetime)
 	s.watchdogTicker = time.NewTicker(target.getWatchdogInterval())
 	return s
@@ -125,8 +143,11 @@ func (s *session) run() *weirv1.Error {
 	s.service = weirv1.NewLogServiceClient(connection)
 	var goroutines sync.WaitGroup
 	goroutines.Go(s.runWatchdog)
-	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx,
-		weirv1.StreamVersionHeader, "2", weirv1.FramingVersionHeader, strconv.Itoa(framing.Version)))
+	headers := []string{weirv1.StreamVersionHeader, "2", weirv1.FramingVersionHeader, strconv.Itoa(framing.Version)}
+	if s.entryRequest != "" {
+		headers = append(headers, weirv1.EntryHeader, s.entryRequest)
+	}
+	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx, headers...))
 	if err == nil {
 		goroutines.Go(func() { s.sendBatches(stream) })
 		err = s.receiveResponses(stream)
@@ -159,6 +180,7 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	if s.unsentBytes == 0 {
 		s.dueTime = s.computeDueTime(now)
 	}
+	s.wasUsed = true
 	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
 	if s.unsentBytes == 0 {
 		s.startWatchdog()
@@ -174,15 +196,12 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	return nil
 }
 
-// hasOldNode reports whether the node runs v0.1.0. Its probe is an empty request, and any response answers that.
-func (s *session) hasOldNode() bool { return s.clock.reading.Load() == nil }
-
 // recordResponse needs the mutex.
 func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	if response.IsOverloaded || !s.isConnected {
 		s.probeAge = 0
 	}
-	if s.isProbing && (response.AnswersProbe || !s.isConnected || s.hasOldNode()) {
+	if s.isProbing && (response.AnswersProbe || !s.isConnected) {
 		s.isProbing = false
 		s.queuedBytes = s.receivedBytes.Load() - s.probeStartBytes
 		s.isLate.Store(s.isProbeLate())
@@ -192,14 +211,22 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.isConnected = true
 	s.maxAppendBytes = max(s.maxAppendBytes, int(response.MaxAppendBytes))
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
-	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients
+	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients || response.IsEntry
+	s.isEntry.Store(response.IsEntry)
+	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
+	s.streamCount = int(response.StreamCount)
+	if len(response.StandbyAddresses) > 0 {
+		s.standbyAddresses = response.StandbyAddresses
+	}
 	s.hasManyClients.Store(response.HasManyClients)
 }
 
+// forgetAttempt ends an attempt that was not sent because its append is settled. The next append may wait for that.
 func (s *session) forgetAttempt(requestID uint64) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.attempts.remove(requestID)
+	sent := s.attempts.remove(requestID)
+	s.mutex.Unlock()
+	deliverResults([]attempt{sent}, []weirv1.AppendResult{{Error: errNotSent}})
 }
 
 // responseReceiver is the memory that a receiving goroutine reuses.
@@ -233,7 +260,7 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	s.mutex.Lock()
 	now := s.node.client.getTime()
 	isFirst := !s.isConnected
-	s.clock.addReading(response.otherFields.NodeTimeMs, now)
+	s.clock.AddReading(response.otherFields.NodeTimeMs, now)
 	if s.isProbing && s.probeAge >= s.node.client.config.silenceTimeout && !isFirst && !response.otherFields.IsOverloaded {
 		s.transmitTime.Store(int64(now))
 	}
@@ -245,6 +272,12 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	s.mutex.Unlock()
 	if isFirst && s.onConnect != nil {
 		s.onConnect()
+	}
+	for _, named := range response.otherFields.Routes {
+		s.node.client.getProducer(named.Log).route.applyLookup(named, now)
+	}
+	if response.otherFields.HasManyClients && s.checksKeyWindows.Load() {
+		s.node.client.entries.recordCrowding()
 	}
 	deliverResults(answered, response.results)
 	s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)
@@ -274,17 +307,37 @@ func deliverResults(answered []attempt, results []weirv1.AppendResult) {
 	}
 }
 
+// closeIfUnused ends s if it has had no append or call since the previous call of this method.
+func (s *session) closeIfUnused() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.wasUsed && s.attempts.isEmpty() && s.callCount == 0 {
+		s.ended = true
+		s.end(errPathChanged)
+	}
+	s.wasUsed = false
+}
+
 // failAttempts gives every unanswered attempt an unknown outcome, whatever the stream's status was.
 func (s *session) failAttempts(cause *weirv1.Error) {
 	s.mutex.Lock()
 	s.ended = true
+	s.mutex.Unlock()
+	s.abandonAttempts(cause)
+}
+
+// abandonAttempts is failAttempts for a session that stays usable.
+func (s *session) abandonAttempts(cause *weirv1.Error) (hadAttempts bool) {
+	s.mutex.Lock()
 	unanswered := s.attempts
-	s.attempts = attemptTable{}
+	s.attempts = attemptTable{firstID: unanswered.nextID, nextID: unanswered.nextID}
+	s.unsentBytes = 0
 	s.unsent = nil
 	s.mutex.Unlock()
 	result := &weirv1.AppendResult{
 		Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message},
 	}
+	hadAttempts = !unanswered.isEmpty()
 	for !unanswered.isEmpty() {
 		sent := unanswered.remove(unanswered.firstID)
 		p := sent.pending.producer
@@ -292,4 +345,5 @@ func (s *session) failAttempts(cause *weirv1.Error) {
 		p.handleResult(sent, result, p.client.getTime())
 		p.unlock()
 	}
+	return hadAttempts
 }

@@ -56,6 +56,7 @@ func (s *session) beginCall() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.callCount++
+	s.wasUsed = true
 	s.startWatchdog()
 }
 
@@ -161,6 +162,7 @@ func (w *watchdog) handleTick() {
 	if hasReceived || progress.isIdle {
 		w.silence = 0
 	}
+	s.isSilent.Store(w.silence >= s.node.getLateness()*time.Duration(progress.delayFactor))
 	w.ticksSinceResponse++
 	if hasResponse || progress.isIdle {
 		w.ticksSinceResponse = 0
@@ -175,15 +177,18 @@ func (w *watchdog) handleTick() {
 		s.recordLateness()
 	}
 	current := s.node.session.Load()
+	if s.isEntry.Load() && progress.isLate {
+		s.node.client.entries.leaveLateSession(s)
+	}
 	if current == s && (progress.hasOverdueAttempt || progress.isLate) {
 		s.node.connectAlternatives()
 	}
-	if (current == s && !s.isSound()) || (current == nil && s.relay == nil && progress.isLate) {
+	if (current == s && !s.isSound()) || (current == nil && s.relay == nil && s.entryRequest == "" && progress.isLate) {
 		s.node.needsTrial.notify()
 	}
 	timeout := s.node.client.config.silenceTimeout
 	// Appends and calls leave a silent node sooner, by a leader notice or their own timeouts.
-	if !progress.isConnected || s.hasManyClients.Load() {
+	if !progress.isConnected || s.hasManyClients.Load() || s.isEntry.Load() {
 		timeout = max(timeout, connectTimeout)
 	}
 	if w.silence >= timeout {

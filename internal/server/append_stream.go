@@ -19,9 +19,11 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -49,6 +51,10 @@ var (
 	errForeignLog   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "this log_id belongs to another cluster")
 	errAppendDenied = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 		"the token lacks the append right on this log")
+	errUnknownTokenHash = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY,
+		"the token is revoked, or newer than the catalog of the log's leader")
+	errShortKeyWindow = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		"the log's idempotency window is shorter than min_key_window_ms")
 )
 
 // appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
@@ -66,6 +72,8 @@ type appendStream struct {
 	hasNamedCluster atomic.Bool
 	// isVersioned means that the call has weirv1.StreamVersionHeader.
 	isVersioned bool
+	// isEntry means that the node forwards the stream's appends, and isForwarded that an entry node sends them.
+	isEntry, isForwarded bool
 	// isFramed is set by the first framed request. The responses are framed from then on.
 	isFramed atomic.Bool
 	transit  transitMeter
@@ -77,6 +85,9 @@ type appendStream struct {
 	// unsentCount is the number of results that are charged to the response budget. Once hasEnded, it stays zero.
 	unsentCount int
 	hasEnded    bool
+	// namedLogs and nextStandbyTime are for the next call of setEntryFields.
+	namedLogs       []*catalog.Log
+	nextStandbyTime time.Duration
 	// responseDue is signalled when queuedResults becomes non-empty, and for a heartbeat.
 	responseDue chan struct{}
 
@@ -106,6 +117,8 @@ func (s *logService) AppendStream(
 		connection:     connlimit.FindConnection(stream.Context()),
 		call:           connlimit.FindCall(stream.Context()),
 		isVersioned:    len(metadata.ValueFromIncomingContext(stream.Context(), weirv1.StreamVersionHeader)) > 0,
+		isEntry:        s.isEntryStream(stream.Context()),
+		isForwarded:    forward.IsForwarded(stream.Context()),
 	}
 	defer call.discardResults()
 	call.connection.FollowsRedirects.Store(true)
@@ -301,25 +314,15 @@ func (a *appendStream) releaseDecodingSlot() { <-a.service.decodingSlots }
 func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []node.Append) []node.Append {
 	localNode := a.service.localNode()
 	state := a.service.cluster.Catalog()
-	canAppendToAll := a.caller.HasRight(catalog.RightAppend, "")
 	nowMs := a.service.clock.readMilliseconds()
-	revocationErr := a.caller.CheckRevocation(state)
-	origin := admission.Origin{Token: a.caller.GetTokenName(), QueueDelay: a.connection.QueueDelay()}
+	queueDelay := a.connection.QueueDelay()
 	a.connection.RecordAppend()
 	for _, request := range appends {
-		refusal := revocationErr
-		if refusal == nil && !canAppendToAll {
-			refusal = a.authorizeAppend(state, ids.LogID(request.LogId))
-		}
-		switch {
-		case state.IsReservedLogID(ids.LogID(request.LogId)):
-			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errInvalidLogID}})
-		case localNode == nil:
-			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNotMember}})
-		case state.IsForeignLog(ids.LogID(request.LogId)):
-			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errForeignLog}})
+		switch caller, refusal := a.checkAppend(state, localNode, request); {
 		case refusal != nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
+		case a.isEntry && localNode.Leader(ids.LogID(request.LogId)) != a.service.cluster.NodeID():
+			a.forwardAppend(state, request, nowMs)
 		default:
 			batch = append(batch, node.Append{
 				Log:                ids.LogID(request.LogId),
@@ -331,14 +334,14 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				Timeout:            computeStreamTimeout(state, request, nowMs),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				RequestID:          request.RequestId,
-				Origin:             origin,
+				Origin:             admission.Origin{Token: caller.GetTokenName(), QueueDelay: queueDelay},
 			})
 		}
 	}
 	if len(batch) > 0 {
 		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
 		delay := computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs))
-		isEvidence := a.transit.recordArrival(a.service.clock.readElapsed(), delay, origin.QueueDelay)
+		isEvidence := !a.isForwarded && a.transit.recordArrival(a.service.clock.readElapsed(), delay, queueDelay)
 		if isEvidence {
 			localNode.RecordClientDelay(delay, len(batch))
 		}
@@ -348,12 +351,56 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	return batch
 }
 
+// checkAppend returns the publisher of request, and why the node refuses it. A request that names its log gets its ID.
+func (a *appendStream) checkAppend(state *catalog.State, localNode Node, request *weirv1.StreamAppend) (security.Caller, error) {
+	if a.isEntry && request.LogId == 0 && localNode != nil {
+		if err := a.resolveName(state, request); err != nil {
+			return a.caller, err
+		}
+	}
+	id := ids.LogID(request.LogId)
+	caller, isKnown := a.caller.FindForwardedCaller(state, request.TokenHash)
+	switch {
+	case localNode == nil:
+		return caller, errNotMember
+	case state.IsReservedLogID(id):
+		return caller, errInvalidLogID
+	case state.IsForeignLog(id):
+		return caller, errForeignLog
+	case !isKnown:
+		return caller, errUnknownTokenHash
+	}
+	err := caller.CheckRevocation(state)
+	if err == nil && !caller.HasRight(catalog.RightAppend, "") {
+		err = authorizeAppend(state, caller, id)
+	}
+	if err == nil && request.MinKeyWindowMs > 0 {
+		err = checkKeyWindow(state, request)
+	}
+	return caller, err
+}
+
+// checkKeyWindow enforces StreamAppend.min_key_window_ms.
+func checkKeyWindow(state *catalog.State, request *weirv1.StreamAppend) error {
+	id := ids.LogID(request.LogId)
+	switch log := state.Log(id); {
+	case log == nil && state.IsLogDeleted(id):
+		return errLogDeleted
+	case log == nil:
+		return &node.NotLeaderError{} // The log is newer than this node's catalog.
+	case cmp.Or(log.Settings.IdempotencyWindow, replica.DefaultKeyWindow).Milliseconds() < int64(request.MinKeyWindowMs):
+		return errShortKeyWindow
+	default:
+		return nil
+	}
+}
+
 // authorizeAppend checks the caller's right on a log. Its errors never name the log, which the caller may
 // have guessed by ID.
-func (a *appendStream) authorizeAppend(state *catalog.State, id ids.LogID) error {
+func authorizeAppend(state *catalog.State, caller security.Caller, id ids.LogID) error {
 	log := state.Log(id)
 	switch {
-	case log != nil && a.caller.HasRight(catalog.RightAppend, log.Name):
+	case log != nil && caller.HasRight(catalog.RightAppend, log.Name):
 		return nil
 	case log != nil:
 		return errAppendDenied
@@ -447,19 +494,22 @@ func (a *appendStream) isShedding(results []node.AppendResult) bool {
 
 // sendResults sends one response. It is encoded when sendResponse returns, so its memory is reusable.
 func (a *appendStream) sendResults(results []node.AppendResult) error {
+	a.mutex.Lock()
 	storage := a.buildResponse(results)
+	a.mutex.Unlock()
 	defer responseStorages.Put(storage)
 	storage.response.LedLogIds = a.takeLedLogIDs()
 	return a.sendResponse(&storage.response)
 }
 
-// buildResponse returns a response without leader notices, which the caller returns to responseStorages.
+// buildResponse returns a response without leader notices, which the caller returns to responseStorages. It
+// requires a.mutex.
 func (a *appendStream) buildResponse(results []node.AppendResult) *responseStorage {
 	storage := responseStorages.Get().(*responseStorage)
 	if len(storage.results) < len(results) {
 		storage.results = make([]weirv1.AppendResult, min(2*len(results), maxResultBatch))
 	}
-	storage.response.Results = storage.response.Results[:0]
+	storage.response = weirv1.AppendStreamResponse{Results: storage.response.Results[:0]}
 	for index, result := range results {
 		message := &storage.results[index]
 		message.RequestId = result.RequestID
@@ -480,9 +530,10 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	storage.response.BatchPeriodMs = a.service.pacer.getPeriodMs(storage.response.NodeTimeMs)
 	storage.response.HasManyClients = a.service.heartbeats.hasManyStreams()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
-	storage.response.LedLogIds = nil
-	storage.response.ClusterId = ""
-	storage.response.MaxAppendBytes = 0
+	storage.response.ClusterVersion = uint32(a.service.cluster.Catalog().ClusterVersion())
+	if a.isEntry {
+		a.setEntryFields(&storage.response, now)
+	}
 	if !a.hasNamedCluster.Load() {
 		storage.response.MaxAppendBytes = uint32(a.service.maxAppendBytes)
 		storage.response.ClusterId = a.service.cluster.Catalog().ClusterID

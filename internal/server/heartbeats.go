@@ -126,7 +126,7 @@ func (h *heartbeatSweeper) listVersionedStreams() (streams []*appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for stream := range h.silences {
-		if stream.isVersioned {
+		if stream.getsNotices() {
 			streams = append(streams, stream)
 		}
 	}

@@ -75,7 +75,7 @@ func (n *LeaderNotices) listFrom(index uint64) (notices []leaderNotice, nextInde
 
 // takeLedLogIDs returns the stream's next notices that are still true, and that its caller may see.
 func (a *appendStream) takeLedLogIDs() (logIDs []uint64) {
-	if !a.isVersioned {
+	if !a.getsNotices() {
 		return nil
 	}
 	var notices []leaderNotice

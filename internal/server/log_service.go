@@ -14,11 +14,13 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
+	"github.com/saltmarsh/weir/internal/server/entry"
 	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
@@ -43,6 +45,7 @@ type logService struct {
 	clock           nodeClock
 	cpu             *cpusched.Scheduler
 	forwarder       *forward.Forwarder
+	entries         *entry.Forwarder
 	responses       *responseBudget
 	pacer           batchPacer
 	heartbeats      heartbeatSweeper
@@ -83,6 +86,10 @@ func newLogService(
 		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
 	}
 	service.forwarder = service.newForwarder(stopped)
+	service.entries = entry.New(entry.Config{
+		Cluster: config.Cluster, GetLocalLeader: service.getLocalLeader,
+		LimitBytes: budget.ForwardedAppends.ComputeBytes(config.MemoryBytes), Stopped: stopped,
+	})
 	service.notices.setListener(service.heartbeats.scheduleNotices)
 	return service
 }
@@ -153,15 +160,7 @@ func (s *logService) GetRoutes(
 		if err := cmp.Or(checkStringSize("logs", name), caller.CheckAnyRight(name)); err != nil {
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
-			route.LogId = uint64(log.ID)
-			route.RecoveryGeneration = log.ComputeRecoveryGeneration()
-			leader := localNode.FindLeadership(log.ID)
-			route.LeaderAddress = findAddress(state, leader.Node)
-			for replica := range log.Replicas() {
-				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
-					route.ReplicaAddresses = append(route.ReplicaAddresses, address)
-				}
-			}
+			fillRoute(route, state, localNode, log)
 		} else if err := catalog.ValidateName("log", name); err != nil {
 			route.Error = convertError(state, err)
 		} else if synchronizeError != nil {
@@ -172,6 +171,18 @@ func (s *logService) GetRoutes(
 		}
 	}
 	return response, nil
+}
+
+func fillRoute(route *weirv1.Route, state *catalog.State, localNode Node, log *catalog.Log) {
+	route.LogId = uint64(log.ID)
+	route.RecoveryGeneration = log.ComputeRecoveryGeneration()
+	leader := localNode.FindLeadership(log.ID)
+	route.LeaderAddress = findAddress(state, leader.Node)
+	for replica := range log.Replicas() {
+		if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
+			route.ReplicaAddresses = append(route.ReplicaAddresses, address)
+		}
+	}
 }
 
 func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {

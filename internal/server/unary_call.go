@@ -27,13 +27,16 @@ func (s *logService) newForwarder(stopped <-chan struct{}) *forward.Forwarder {
 			_, log, err := s.resolveLog(ctx, name)
 			return log, err
 		},
-		GetLocalLeader: func(log ids.LogID) ids.NodeID {
-			if localNode := s.localNode(); localNode != nil {
-				return localNode.Leader(log)
-			}
-			return 0
-		},
+		GetLocalLeader: s.getLocalLeader,
 	})
+}
+
+// getLocalLeader returns the leader that this node's replica of log knows, or 0.
+func (s *logService) getLocalLeader(log ids.LogID) ids.NodeID {
+	if localNode := s.localNode(); localNode != nil {
+		return localNode.Leader(log)
+	}
+	return 0
 }
 
 // beginUnaryCall admits a call and gives it a deadline if it has none. Unless it fails, the caller must call endCall.

@@ -611,8 +611,16 @@ type StreamAppend struct {
 	// AppendRequest.send_time on the clock of AppendStreamResponse.node_time_ms. 0 means the time of arrival.
 	SendTimeMs         uint64 `protobuf:"varint,8,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	RecoveryGeneration uint32 `protobuf:"varint,9,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// On a stream with is_entry, the log's name can replace log_id. The log's route then precedes the result, in
+	// AppendStreamResponse.routes. NOT_FOUND is not final for a name: ask GetRoutes.
+	Log string `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"`
+	// If not 0, the append fails with FAILED_PRECONDITION unless the log's idempotency window is at least this long. The
+	// key alone then makes retries safe for that time. It needs a cluster_version of at least 4.
+	MinKeyWindowMs uint32 `protobuf:"varint,11,opt,name=min_key_window_ms,json=minKeyWindowMs,proto3" json:"min_key_window_ms,omitempty"`
+	// Only between nodes: identifies the token of a forwarded append, whose rights the leader checks again.
+	TokenHash     string `protobuf:"bytes,12,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
@@ -708,6 +716,27 @@ func (x *StreamAppend) GetRecoveryGeneration() uint32 {
 	return 0
 }
 
+func (x *StreamAppend) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *StreamAppend) GetMinKeyWindowMs() uint32 {
+	if x != nil {
+		return x.MinKeyWindowMs
+	}
+	return 0
+}
+
+func (x *StreamAppend) GetTokenHash() string {
+	if x != nil {
+		return x.TokenHash
+	}
+	return ""
+}
+
 // AppendStreamResponse without results is a heartbeat.
 type AppendStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -731,8 +760,20 @@ type AppendStreamResponse struct {
 	ClusterId string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In the first response: the size above which the node refuses an append's records. See GetRoutesResponse.
 	MaxAppendBytes uint32 `protobuf:"varint,9,opt,name=max_append_bytes,json=maxAppendBytes,proto3" json:"max_append_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the cluster as this node knows it. It is 0 from a node before v0.4.0.
+	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The node is the client's entry node: it forwards this stream's appends to their leaders, and sends no led_log_ids.
+	// The header weir-entry asks for that. After NOT_LEADER or TIMEOUT with a leader_address, repeat the append on this
+	// stream. Without one, the node has reached no leader for 400 ms, and another entry node may.
+	IsEntry bool `protobuf:"varint,11,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
+	// With is_entry, at first and then occasionally: some random nodes of other zones, for a second entry stream.
+	StandbyAddresses []string `protobuf:"bytes,12,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
+	// With is_entry: the number of the node's append streams.
+	StreamCount uint32 `protobuf:"varint,13,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
+	// With is_entry: the routes of the logs that appends have named.
+	Routes        []*Route `protobuf:"bytes,14,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -826,6 +867,41 @@ func (x *AppendStreamResponse) GetMaxAppendBytes() uint32 {
 		return x.MaxAppendBytes
 	}
 	return 0
+}
+
+func (x *AppendStreamResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *AppendStreamResponse) GetIsEntry() bool {
+	if x != nil {
+		return x.IsEntry
+	}
+	return false
+}
+
+func (x *AppendStreamResponse) GetStandbyAddresses() []string {
+	if x != nil {
+		return x.StandbyAddresses
+	}
+	return nil
+}
+
+func (x *AppendStreamResponse) GetStreamCount() uint32 {
+	if x != nil {
+		return x.StreamCount
+	}
+	return 0
+}
+
+func (x *AppendStreamResponse) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
 }
 
 type AppendResult struct {
@@ -2424,7 +2500,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\\\n" +
 	"\x13AppendStreamRequest\x12/\n" +
 	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xfb\x02\n" +
+	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xd7\x03\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -2437,8 +2513,13 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
-	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"\xee\x02\n" +
+	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGeneration\x12\x10\n" +
+	"\x03log\x18\n" +
+	" \x01(\tR\x03log\x12)\n" +
+	"\x11min_key_window_ms\x18\v \x01(\rR\x0eminKeyWindowMs\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\f \x01(\tR\ttokenHashB\x12\n" +
+	"\x10_expected_offset\"\xaa\x04\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2450,7 +2531,13 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\b \x01(\tR\tclusterId\x12(\n" +
-	"\x10max_append_bytes\x18\t \x01(\rR\x0emaxAppendBytes\"\x89\x01\n" +
+	"\x10max_append_bytes\x18\t \x01(\rR\x0emaxAppendBytes\x12'\n" +
+	"\x0fcluster_version\x18\n" +
+	" \x01(\rR\x0eclusterVersion\x12\x19\n" +
+	"\bis_entry\x18\v \x01(\bR\aisEntry\x12+\n" +
+	"\x11standby_addresses\x18\f \x03(\tR\x10standbyAddresses\x12!\n" +
+	"\fstream_count\x18\r \x01(\rR\vstreamCount\x12&\n" +
+	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -2648,48 +2735,49 @@ var file_weir_v1_log_proto_depIdxs = []int32{
 	0,  // 6: weir.v1.StreamAppend.records:type_name -> weir.v1.Record
 	3,  // 7: weir.v1.StreamAppend.producer:type_name -> weir.v1.Producer
 	10, // 8: weir.v1.AppendStreamResponse.results:type_name -> weir.v1.AppendResult
-	35, // 9: weir.v1.AppendResult.error:type_name -> weir.v1.Error
-	2,  // 10: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
-	2,  // 11: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
-	2,  // 12: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
-	3,  // 13: weir.v1.SetCursorRequest.producer:type_name -> weir.v1.Producer
-	17, // 14: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
-	17, // 15: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
-	3,  // 16: weir.v1.DeleteCursorRequest.producer:type_name -> weir.v1.Producer
-	28, // 17: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
-	4,  // 18: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
-	35, // 19: weir.v1.Route.error:type_name -> weir.v1.Error
-	34, // 20: weir.v1.AppendOutcomes.missed_counts_by_log:type_name -> weir.v1.AppendOutcomes.MissedCountsByLogEntry
-	31, // 21: weir.v1.ReportOutcomesRequest.outcomes:type_name -> weir.v1.AppendOutcomes
-	5,  // 22: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
-	7,  // 23: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
-	11, // 24: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
-	13, // 25: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
-	15, // 26: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
-	18, // 27: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
-	20, // 28: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
-	22, // 29: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
-	24, // 30: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
-	26, // 31: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
-	29, // 32: weir.v1.LogService.Tunnel:input_type -> weir.v1.TunnelRequest
-	32, // 33: weir.v1.LogService.ReportOutcomes:input_type -> weir.v1.ReportOutcomesRequest
-	6,  // 34: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
-	9,  // 35: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
-	12, // 36: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
-	14, // 37: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
-	16, // 38: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
-	19, // 39: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
-	21, // 40: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
-	23, // 41: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
-	25, // 42: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
-	27, // 43: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
-	30, // 44: weir.v1.LogService.Tunnel:output_type -> weir.v1.TunnelResponse
-	33, // 45: weir.v1.LogService.ReportOutcomes:output_type -> weir.v1.ReportOutcomesResponse
-	34, // [34:46] is the sub-list for method output_type
-	22, // [22:34] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	28, // 9: weir.v1.AppendStreamResponse.routes:type_name -> weir.v1.Route
+	35, // 10: weir.v1.AppendResult.error:type_name -> weir.v1.Error
+	2,  // 11: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
+	2,  // 12: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
+	2,  // 13: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
+	3,  // 14: weir.v1.SetCursorRequest.producer:type_name -> weir.v1.Producer
+	17, // 15: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
+	17, // 16: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
+	3,  // 17: weir.v1.DeleteCursorRequest.producer:type_name -> weir.v1.Producer
+	28, // 18: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
+	4,  // 19: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
+	35, // 20: weir.v1.Route.error:type_name -> weir.v1.Error
+	34, // 21: weir.v1.AppendOutcomes.missed_counts_by_log:type_name -> weir.v1.AppendOutcomes.MissedCountsByLogEntry
+	31, // 22: weir.v1.ReportOutcomesRequest.outcomes:type_name -> weir.v1.AppendOutcomes
+	5,  // 23: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
+	7,  // 24: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
+	11, // 25: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
+	13, // 26: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
+	15, // 27: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
+	18, // 28: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
+	20, // 29: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
+	22, // 30: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
+	24, // 31: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
+	26, // 32: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
+	29, // 33: weir.v1.LogService.Tunnel:input_type -> weir.v1.TunnelRequest
+	32, // 34: weir.v1.LogService.ReportOutcomes:input_type -> weir.v1.ReportOutcomesRequest
+	6,  // 35: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
+	9,  // 36: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
+	12, // 37: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
+	14, // 38: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
+	16, // 39: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
+	19, // 40: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
+	21, // 41: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
+	23, // 42: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
+	25, // 43: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
+	27, // 44: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
+	30, // 45: weir.v1.LogService.Tunnel:output_type -> weir.v1.TunnelResponse
+	33, // 46: weir.v1.LogService.ReportOutcomes:output_type -> weir.v1.ReportOutcomesResponse
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_log_proto_init() }

@@ -38,8 +38,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // LogService appends to logs and reads them. Any node accepts a unary call and forwards it to the log's
-// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead, and so does Tail on a connection
-// that has carried an AppendStream.
+// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead unless it has is_entry, and so does Tail on a
+// connection that has carried an AppendStream.
 type LogServiceClient interface {
 	// Append stores a batch of records atomically and returns once a majority has synced it to disk.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -220,8 +220,8 @@ func (c *logServiceClient) ReportOutcomes(ctx context.Context, in *ReportOutcome
 // for forward compatibility.
 //
 // LogService appends to logs and reads them. Any node accepts a unary call and forwards it to the log's
-// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead, and so does Tail on a connection
-// that has carried an AppendStream.
+// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead unless it has is_entry, and so does Tail on a
+// connection that has carried an AppendStream.
 type LogServiceServer interface {
 	// Append stores a batch of records atomically and returns once a majority has synced it to disk.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)

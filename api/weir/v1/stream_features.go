@@ -9,6 +9,11 @@ const (
 	// FramingVersionHeader lists the versions of the Go client's own framing in which it can exchange the messages of
 	// an AppendStream. Other clients omit it.
 	FramingVersionHeader = "weir-framing-version"
+	// EntryHeader asks the node to forward the appends of an AppendStream; see AppendStreamResponse.is_entry. With
+	// EntryOptional, the node does so only if the cluster has too many clients for each to connect to every node.
+	EntryHeader   = "weir-entry"
+	EntryOptional = "optional"
+	EntryRequired = "required"
 	// MaxBatchPeriod is the highest AppendStreamResponse.batch_period_ms.
 	MaxBatchPeriod = 8 * time.Millisecond
 	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.

@@ -57,7 +57,7 @@ func (c *Cluster) start(ctx context.Context) error {
 func (c *Cluster) waitForStatus(ctx context.Context, checkStatus func(*weirv1.GetStatusResponse) error) error {
 	return c.Nodes[0].waitForEndpoint(ctx, "/v1/status", func(body []byte) error {
 		var status weirv1.GetStatusResponse
-		if err := protojson.Unmarshal(body, &status); err != nil {
+		if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, &status); err != nil {
 			return err
 		}
 		return checkStatus(&status)

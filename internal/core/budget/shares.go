@@ -29,6 +29,7 @@ const (
 	Responses
 	Listings
 	Tunnels
+	ForwardedAppends
 	GatewayReceivedRequests
 	GatewayDecodedRequests
 	ConsumerGroups
@@ -95,6 +96,7 @@ var definitions = [ShareCount]Definition{
 	Responses:         {1, 32, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
 	Listings:          {1, 32, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
 	Tunnels:           {1, 32, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
+	ForwardedAppends:  {1, 64, Transient, "Appends that an entry node forwards", "`BUSY`"},
 
 	GatewayReceivedRequests: {1, 16, Transient, "Received Kafka requests", "Connections pause"},
 	GatewayDecodedRequests:  {1, 32, Transient, "Decoded Kafka requests", "A large request is refused"},

@@ -1,0 +1,375 @@
+package client
+
+// This file keeps the sessions with entry nodes, which forward appends to their leaders. In a cluster with many clients,
+// a publisher thus has two connections and not one per node, and a leader's failure costs it one retry and no connection,
+// probe or lookup. The first node that answers decides whether the client needs that. See journal/many-publishers.md.
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// maxEntrySessions allows the primary session and a standby, which takes over without a handshake.
+	maxEntrySessions = 2
+	// A node that has accepted a connection and not answered may be frozen, or have a queue of handshakes. The client
+	// waits for up to hedgeDelay before it has maxConnectingSessions under way.
+	hedgeDelay            = 900 * time.Millisecond
+	maxConnectingSessions = 3
+	// The pause after a failed connection doubles from minConnectBackoff, once every known node has failed.
+	minConnectBackoff, maxConnectBackoff = 50 * time.Millisecond, 400 * time.Millisecond
+	// The time between two reviews of the sessions is random, so that clients that started together drift apart.
+	minReviewInterval, maxReviewInterval = 2 * time.Second, 8 * time.Second
+	// maxIdleReviews is the number of reviews without an append after which the standby is closed.
+	maxIdleReviews = 6
+	// One in standbyRenewalOdds reviews replaces the standby, so that a new or returned node gets its share.
+	standbyRenewalOdds = 16
+	// From directRate appends per second, a client fills batches by itself. A cluster has few such clients, whatever
+	// their total number. earlyReviewCount appends cause a review at once.
+	directRate       = 200
+	earlyReviewCount = directRate * int64(maxReviewInterval/time.Second)
+)
+
+// pathMode says how a client reaches the leaders of its appends.
+type pathMode int32
+
+const (
+	modeUndecided pathMode = iota
+	modeDirect
+	modeEntry
+)
+
+var errLateEntry = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "the entry node is late")
+
+// entrySet also opens the first session of a client. Its mutex is taken after that of a producer, and before a session's.
+type entrySet struct {
+	client *Client
+	mode   atomic.Int32
+	// primary is the first of sessions, or nil.
+	primary atomic.Pointer[session]
+	// appendCount counts the appends since the last review.
+	appendCount atomic.Int64
+	// fillsBatches means that the client's rate is worth direct sessions.
+	fillsBatches atomic.Bool
+	// isCrowded means that a node of a direct session has too many clients.
+	isCrowded atomic.Bool
+
+	mutex                sync.Mutex
+	isClosed             bool
+	sessions, connecting []*session
+	// connectTime is the start of the oldest of connecting, and nextConnectTime the end of the backoff.
+	connectTime, nextConnectTime time.Duration
+	// needsSession is true from the demand for one more session until it exists.
+	needsSession bool
+	// candidates are the nodes to try next.
+	candidates []*node
+	// failureCount counts the connections that have failed since the last success, and lastFailure describes one.
+	failureCount int
+	lastFailure  *weirv1.Error
+	connectTimer *time.Timer
+
+	// reviewTimer runs while isReviewScheduled is true.
+	reviewTimer       *time.Timer
+	isReviewScheduled bool
+	reviewTime        time.Duration
+	idleReviewCount   int
+}
+
+func newEntrySet(c *Client) *entrySet {
+	e := &entrySet{client: c}
+	e.connectTimer = time.AfterFunc(never, func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.connectNodes()
+	})
+	e.reviewTimer = time.AfterFunc(never, e.reviewSessions)
+	return e
+}
+
+func (e *entrySet) close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isClosed = true
+	e.connectTimer.Stop()
+	e.reviewTimer.Stop()
+}
+
+func (e *entrySet) getMode() pathMode { return pathMode(e.mode.Load()) }
+
+// selectSession returns the primary session. If there is none, it starts to connect and says why.
+func (e *entrySet) selectSession() (*session, *weirv1.Error) {
+	if primary := e.primary.Load(); primary != nil {
+		return primary, nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.sessions) > 0 {
+		return e.sessions[0], nil
+	}
+	e.demandSession()
+	if e.lastFailure == nil {
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node has answered yet")
+	}
+	return nil, e.lastFailure
+}
+
+// demandSession requires e.mutex.
+func (e *entrySet) demandSession() {
+	e.needsSession = true
+	e.connectNodes()
+}
+
+// connectNodes opens the connections that the demand needs and the budget allows. It requires e.mutex.
+func (e *entrySet) connectNodes() {
+	for e.needsSession && !e.isClosed && len(e.connecting) < maxConnectingSessions {
+		now := e.client.getTime()
+		dueTime := e.nextConnectTime
+		if len(e.connecting) > 0 {
+			dueTime = max(dueTime, e.connectTime+hedgeDelay)
+		}
+		if now < dueTime {
+			e.connectTimer.Reset(dueTime - now)
+			return
+		}
+		target := e.takeCandidate()
+		if target == nil {
+			return
+		}
+		if len(e.connecting) == 0 {
+			e.connectTime = now - rand.N(hedgeDelay/4)
+		}
+		e.openSession(target)
+	}
+}
+
+// takeCandidate returns a node without an entry session, or nil. It prefers those that the primary has proposed.
+func (e *entrySet) takeCandidate() *node {
+	isInUse := func(candidate *node) bool {
+		hasNode := func(s *session) bool { return s.node == candidate }
+		return slices.ContainsFunc(e.sessions, hasNode) || slices.ContainsFunc(e.connecting, hasNode)
+	}
+	e.candidates = slices.DeleteFunc(e.candidates, isInUse)
+	if len(e.candidates) == 0 {
+		e.candidates = slices.DeleteFunc(slices.Clone(e.client.listNodes()), isInUse)
+		rand.Shuffle(len(e.candidates), func(i, j int) { e.candidates[i], e.candidates[j] = e.candidates[j], e.candidates[i] })
+	}
+	if len(e.candidates) == 0 {
+		return nil
+	}
+	target := e.candidates[0]
+	e.candidates = e.candidates[1:]
+	return target
+}
+
+// openSession requires e.mutex.
+func (e *entrySet) openSession(target *node) {
+	opened := newSession(target, nil)
+	opened.entryRequest = weirv1.EntryRequired
+	if e.getMode() == modeUndecided {
+		opened.entryRequest = weirv1.EntryOptional
+	}
+	opened.onConnect = func() { e.addSession(opened) }
+	opened.onEnd = func() { e.removeSession(opened) }
+	e.connecting = append(e.connecting, opened)
+	e.client.goroutines.Go(func() { _ = target.runSession(opened) }) // It is the node's lastFailure.
+}
+
+// addSession takes a session that has had its first response.
+func (e *entrySet) addSession(added *session) {
+	isEntry := added.isEntry.Load()
+	e.mutex.Lock()
+	e.connecting = slices.DeleteFunc(e.connecting, func(s *session) bool { return s == added })
+	e.needsSession = false
+	e.failureCount = 0
+	e.lastFailure = nil
+	switch {
+	case !isEntry && len(e.sessions) == 0:
+		e.mode.Store(int32(modeDirect))
+	case isEntry && added.lifetime.Err() == nil:
+		e.mode.Store(int32(modeEntry))
+		e.sessions = append(e.sessions, added)
+		if len(e.sessions) > maxEntrySessions {
+			// The excess is the older one that is not the primary.
+			e.sessions[1].retire()
+			e.sessions = slices.Delete(e.sessions, 1, 2)
+		}
+		e.setPrimary(0)
+	}
+	e.mutex.Unlock()
+	if !isEntry && !added.node.publishSession(nil, added) {
+		added.end(errPathChanged)
+	}
+	e.client.resolver.reportChange()
+}
+
+func (e *entrySet) removeSession(ended *session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isEnded := func(s *session) bool { return s == ended }
+	if slices.ContainsFunc(e.connecting, isEnded) {
+		e.connecting = slices.DeleteFunc(e.connecting, isEnded)
+		e.lastFailure = ended.node.describeOutage()
+		e.failureCount++
+		if excessCount := e.failureCount - min(len(e.client.listNodes()), maxConnectingSessions); excessCount >= 0 {
+			e.nextConnectTime = e.client.getTime() + addJitter(min(minConnectBackoff<<min(excessCount, 10), maxConnectBackoff))
+			e.needsSession = false // A caller that still waits asks again.
+		}
+		e.connectNodes()
+	}
+	if slices.ContainsFunc(e.sessions, isEnded) {
+		e.sessions = slices.DeleteFunc(e.sessions, isEnded)
+		e.setPrimary(0)
+	}
+}
+
+// setPrimary moves sessions[index], if there is one, to the front. It requires e.mutex.
+func (e *entrySet) setPrimary(index int) {
+	if len(e.sessions) == 0 {
+		e.primary.Store(nil)
+		return
+	}
+	primary := e.sessions[index]
+	e.sessions[0], e.sessions[index] = primary, e.sessions[0]
+	if e.primary.Swap(primary) != primary {
+		e.loadCandidates()
+	}
+}
+
+// loadCandidates takes the proposals of the primary session, which exists. It requires e.mutex.
+func (e *entrySet) loadCandidates() {
+	_, addresses := e.sessions[0].getEntryReport()
+	e.candidates = nil
+	for _, address := range addresses {
+		e.candidates = append(e.candidates, e.client.getNode(address))
+	}
+}
+
+func (s *session) getEntryReport() (streamCount int, standbyAddresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.streamCount, s.standbyAddresses
+}
+
+// reportFailure moves to the standby if failed, which may be nil, is the primary session. The client connects only if it
+// has no standby, so a log without a leader costs no handshakes. It returns true if another session is the primary.
+func (e *entrySet) reportFailure(failed *session) (hasMoved bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case len(e.sessions) == 0 || e.sessions[0] != failed:
+		return len(e.sessions) > 0 && !e.sessions[0].isLate.Load()
+	case len(e.sessions) == 1:
+		e.demandSession()
+	case !e.sessions[1].isLate.Load():
+		e.setPrimary(1)
+		return true
+	case failed.isSilent.Load() && e.sessions[1].isSilent.Load():
+		e.demandSession()
+	}
+	return false
+}
+
+// leaveLateSession repeats the appends of late on another session, if there is a timely one. It must be called with no
+// lock held.
+func (e *entrySet) leaveLateSession(late *session) {
+	hasMoved := e.reportFailure(late)
+	if !hasMoved || !e.client.config.retriesEnabled {
+		return
+	}
+	hadAttempts := late.abandonAttempts(errLateEntry)
+	if hadAttempts && !late.isSilent.Load() {
+		// If the client's own link is the limit, each change would interrupt the same transfer.
+		late.node.toleranceShift.Store(min(late.node.toleranceShift.Load()+1, maxToleranceShift))
+	}
+}
+
+// recordCrowding moves a client to an entry node that has begun without one.
+func (e *entrySet) recordCrowding() {
+	if e.getMode() == modeDirect && !e.isCrowded.Swap(true) {
+		e.scheduleReview()
+	}
+}
+
+func (e *entrySet) countAppend() {
+	switch e.appendCount.Add(1) {
+	case 1:
+		e.scheduleReview()
+	case earlyReviewCount:
+		e.reviewTimer.Reset(0)
+	}
+}
+
+func (e *entrySet) scheduleReview() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isReviewScheduled && !e.isClosed {
+		e.isReviewScheduled = true
+		e.reviewTime = e.client.getTime()
+		e.reviewTimer.Reset(minReviewInterval + rand.N(maxReviewInterval-minReviewInterval))
+	}
+}
+
+// reviewSessions does what no append waits for. It runs from an append until the client has been idle for a while.
+func (e *entrySet) reviewSessions() {
+	if e.adjustSessions() {
+		e.scheduleReview()
+	}
+	if e.getMode() != modeEntry || e.fillsBatches.Load() {
+		return
+	}
+	for _, known := range e.client.listNodes() {
+		if direct := known.session.Load(); direct != nil {
+			direct.closeIfUnused()
+		}
+	}
+}
+
+func (e *entrySet) adjustSessions() (needsReview bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isReviewScheduled = false
+	appendCount := e.appendCount.Swap(0)
+	elapsed := max(e.client.getTime()-e.reviewTime, minReviewInterval)
+	e.fillsBatches.Store(float64(appendCount) >= directRate*elapsed.Seconds())
+	e.idleReviewCount++
+	if appendCount > 0 {
+		e.idleReviewCount = 0
+	}
+	switch {
+	case e.isCrowded.Swap(false) && e.getMode() == modeDirect:
+		e.demandSession()
+		return true
+	case len(e.sessions) == 0:
+	case len(e.sessions) == 1:
+		if appendCount > 1 {
+			e.demandSession()
+		}
+	case e.idleReviewCount >= maxIdleReviews:
+		e.sessions[1].retire()
+	case isUnbalanced(e.sessions[0], e.sessions[1]):
+		e.setPrimary(1)
+		e.demandSession()
+	case rand.N(standbyRenewalOdds) == 0:
+		e.loadCandidates()
+		e.demandSession()
+	}
+	for _, current := range e.sessions {
+		if !current.isLate.Load() {
+			current.node.toleranceShift.Store(max(current.node.toleranceShift.Load()-1, 0))
+		}
+	}
+	return e.idleReviewCount < maxIdleReviews
+}
+
+// isUnbalanced reports whether the node of primary has far more clients, as those have that are given to New.
+func isUnbalanced(primary, standby *session) bool {
+	const factor, margin = 2, 32
+	primaryCount, _ := primary.getEntryReport()
+	standbyCount, _ := standby.getEntryReport()
+	return primaryCount > factor*standbyCount+margin && !standby.isLate.Load()
+}

@@ -1,0 +1,81 @@
+package client
+
+// This file sends a keyed append without a sequence number while it is alone in its log's queue. Its key makes its
+// retries safe, and no other append can overtake it. That saves the round trip of a registration, and an entry in the
+// log's table of producers: thousands of publishers on thousands of logs would need millions.
+//
+// Without numbers, the log fences nothing. So the order rests on the deadlines, after which a node proposes no attempt:
+// an append without a number is sent only once no earlier attempt can be stored, and so is the append that follows it.
+
+import (
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// pipelineMemory is how long a log's appends keep their numbers after two have overlapped, so that the next burst
+	// need not wait for its first result.
+	pipelineMemory = time.Minute
+	// keyWindowMargin covers the rounding of a log's window to seconds.
+	keyWindowMargin = time.Second
+	// deadlineMargin covers the rounding of a deadline to milliseconds on each hop.
+	deadlineMargin = 5 * time.Millisecond
+)
+
+// canRelyOnKey reports whether pending needs no number. The log does not remember a failed condition by its key.
+func (p *producer) canRelyOnKey(pending *pendingAppend, now time.Duration) bool {
+	return len(p.queue) == 1 && now >= p.numberedUntil && pending.batch.IdempotencyKey != "" &&
+		pending.batch.ExpectedOffset == nil && p.target.session.checksKeyWindows.Load()
+}
+
+// recordAttemptExpiry notes that an attempt of pending may be proposed until expiry.
+func (p *producer) recordAttemptExpiry(pending *pendingAppend, expiry time.Duration) {
+	if pending.reliesOnKey {
+		p.unnumbered = pending
+	} else {
+		p.numberedUntil = max(p.numberedUntil, expiry)
+	}
+}
+
+func (p *producer) forgetUnnumbered(pending *pendingAppend) {
+	if p.unnumbered == pending {
+		p.unnumbered = nil
+	}
+}
+
+// awaitsUnnumberedAttempt reports whether an earlier append without a number may still be proposed.
+func (p *producer) awaitsUnnumberedAttempt(now time.Duration) bool {
+	if p.unnumbered == nil || now >= p.unnumbered.deadline+deadlineMargin {
+		p.unnumbered = nil
+		return false
+	}
+	p.scheduleTimer(p.unnumbered.deadline+deadlineMargin, now)
+	return true
+}
+
+// handleUnnumberedFailure is handleResult for the failure of an append that relies on its key.
+func (p *producer) handleUnnumberedFailure(sent attempt, failure *weirv1.Error, now time.Duration) {
+	pending := sent.pending
+	isRefusal := failure.Code != weirv1.ErrorCode_ERROR_CODE_TIMEOUT && failure.Code != weirv1.ErrorCode_ERROR_CODE_INTERNAL
+	isLatest := sent.number == pending.attemptCount
+	if isLatest && isRefusal && !pending.uncertain {
+		p.forgetUnnumbered(pending)
+	}
+	if !isLatest || !pending.inFlight {
+		return
+	}
+	p.endAttempt(pending)
+	switch {
+	case failure.Code == weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION && !pending.uncertain:
+		// The log's window is too short for the append's timeout.
+		pending.reliesOnKey = false
+		p.numberedUntil = now + weirv1.ProducerRegistrationInterval
+		p.interrupted = true
+		p.resumeTime = now
+	case failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
+		p.decideAppend(pending, AppendResult{}, convertFailure(failure), now)
+	default:
+		p.handleFailure(pending, failure, now)
+	}
+}
