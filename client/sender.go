@@ -18,6 +18,31 @@ const idleDelay = time.Millisecond
 // maxInlineBytes is the largest append that its submitter encrypts and writes itself, while it holds the mutexes.
 const maxInlineBytes = 16 << 10
 
+// A refusal costs an entry node nearly as much as an append, because most of both is the message. So while it is
+// overloaded, the time between a session's writes doubles within these bounds, and the appends share messages.
+const minOverloadInterval, maxOverloadInterval = 25 * time.Millisecond, 400 * time.Millisecond
+
+// adjustOverloadInterval needs the mutex.
+func (s *session) adjustOverloadInterval(isOverloaded bool) {
+	switch {
+	case isOverloaded:
+		s.overloadInterval = min(max(2*s.overloadInterval, minOverloadInterval), maxOverloadInterval)
+	case s.overloadInterval > minOverloadInterval:
+		s.overloadInterval /= 2
+	default:
+		s.overloadInterval = 0
+	}
+}
+
+// sleep is precise only for a batch period, because that occupies a thread.
+func sleep(delay time.Duration) {
+	if delay > weirv1.MaxBatchPeriod {
+		time.Sleep(delay)
+	} else {
+		timer.Sleep(delay)
+	}
+}
+
 // trySendInline sends one append without a wake-up of sendBatches, and without blocking. It needs the mutexes of the
 // append's producer and of the session, whose queue must be empty.
 func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSent bool) {
@@ -36,6 +61,9 @@ func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSen
 // computeDueTime returns when to send a batch whose first append is about to be added. It needs the mutex.
 func (s *session) computeDueTime(now time.Duration) time.Duration {
 	interval := s.node.client.config.batchInterval
+	if dueTime := s.nextSendTime + s.overloadInterval; s.overloadInterval > 0 && dueTime > now {
+		return dueTime
+	}
 	// A caller that has waited for the last answer would lose throughput by any delay.
 	followsAnswer := s.attempts.isEmpty() && (s.batchPeriod == 0 || now-s.responseTime < idleDelay)
 	if followsAnswer || interval == 0 {
@@ -67,7 +95,7 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 		s.mutex.Lock()
 		if delay := s.dueTime - now; delay > 0 {
 			s.mutex.Unlock()
-			timer.Sleep(delay)
+			sleep(delay)
 			now = c.getTime()
 			s.mutex.Lock()
 		}

@@ -93,6 +93,8 @@ type session struct {
 	maxAppendBytes int
 	// nextSendTime is when the batch interval allows the next write.
 	nextSendTime time.Duration
+	// overloadInterval, if not 0, is the minimum time between two writes to an overloaded node.
+	overloadInterval time.Duration
 	// isSending is true while sendBatches uses encoder without the mutex.
 	isSending bool
 	encoder   batchEncoder
@@ -214,6 +216,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients || response.IsEntry
 	s.isEntry.Store(response.IsEntry)
 	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
+	s.adjustOverloadInterval(response.IsOverloaded && response.IsEntry)
 	s.streamCount = int(response.StreamCount)
 	if len(response.StandbyAddresses) > 0 {
 		s.standbyAddresses = response.StandbyAddresses

@@ -119,7 +119,9 @@ func (s *session) runWatchdog() {
 // sessionProgress is what a session waits for at one tick.
 type sessionProgress struct {
 	isConnected, isIdle, hasOverdueAttempt, isLate bool
-	delayFactor                                    int
+	// isPaused means that the session delays its next write for an overloaded node.
+	isPaused    bool
+	delayFactor int
 }
 
 // readProgress stops the ticker if nothing waits for the node.
@@ -129,6 +131,9 @@ func (w *watchdog) readProgress() sessionProgress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.attempts.removeExpired(now)
+	if s.unsentBytes > 0 && s.dueTime-now > weirv1.MaxBatchPeriod && s.overloadInterval > 0 {
+		return sessionProgress{isPaused: true}
+	}
 	s.probeAge += s.node.getWatchdogInterval()
 	progress := sessionProgress{
 		isConnected:       s.isConnected,
@@ -149,6 +154,9 @@ func (w *watchdog) readProgress() sessionProgress {
 func (w *watchdog) handleTick() {
 	s := w.session
 	progress := w.readProgress()
+	if progress.isPaused {
+		return
+	}
 	w.overdueTicks++
 	if !progress.hasOverdueAttempt {
 		w.overdueTicks = 0
