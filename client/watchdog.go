@@ -179,7 +179,9 @@ func (w *watchdog) handleTick() {
 	if w.overdueTicks >= progress.delayFactor || w.ticksSinceResponse >= max(probeTicks, progress.delayFactor) ||
 		s.isLate.Load() {
 		w.overdueTicks = 0
-		s.requestProbe(1)
+		if s.node.client.budget.trySpend(probeCost) {
+			s.requestProbe(1)
+		}
 	}
 	if progress.isLate {
 		s.recordLateness()
