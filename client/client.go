@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
@@ -32,7 +31,6 @@ type Client struct {
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
 	entries         *entrySet
-	budget          reactionBudget
 	binding         clusterBinding
 	producers       sync.Map // Log name to *producer.
 	logNames        sync.Map // Log ID to name.
@@ -70,7 +68,6 @@ func New(servers []string, options ...Option) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.resolver = newRouteResolver(c)
 	c.entries = newEntrySet(c)
-	c.budget.limiter = rate.NewLimiter(budgetRate, budgetBurst)
 	for _, address := range servers {
 		c.binding.servers = append(c.binding.servers, c.getNode(address))
 	}

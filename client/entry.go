@@ -169,6 +169,10 @@ func (e *entrySet) takeCandidate() *node {
 // openSession requires e.mutex.
 func (e *entrySet) openSession(target *node) {
 	opened := newSession(target, nil)
+	opened.entryRequest = weirv1.EntryRequired
+	if e.getMode() == modeUndecided {
+		opened.entryRequest = weirv1.EntryOptional
+	}
 	opened.onConnect = func() { e.addSession(opened) }
 	opened.onEnd = func() { e.removeSession(opened) }
 	e.connecting = append(e.connecting, opened)

@@ -86,9 +86,6 @@ func (n *node) run() {
 		if n.session.Load() != nil {
 			continue
 		}
-		if !waitForDelay(n.client.lifetime, n.client.budget.reserve(connectionCost), nil) {
-			return
-		}
 		direct := newSession(n, nil)
 		direct.onConnect = func() {
 			isPublished := n.publishSession(nil, direct)

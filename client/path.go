@@ -48,7 +48,7 @@ func (n *node) runTrials() {
 			toDirect.postpone(c.getTime())
 		} else if (current == nil || current.isLate.Load()) && now >= toRelay.nextTime {
 			relay := n.findRelay()
-			if relay == nil || int64(now) < c.budget.busyUntil.Load() || !c.budget.trySpend(tunnelCost) {
+			if relay == nil {
 				continue
 			}
 			isReplaced := n.confirmDelay(current, relay) && n.tryPath(current, relay)

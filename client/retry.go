@@ -200,9 +200,6 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	// Two rounds may follow at once, since a redirect normally leads straight to the leader.
 	if p.failureCount > 2 {
 		p.resumeTime += computeBackoff(p.failureCount - 1)
-		if p.client != nil {
-			p.resumeTime += p.client.budget.reserve(retryCost)
-		}
 	}
 	switch failure.Code {
 	case weirv1.ErrorCode_ERROR_CODE_BUSY:

@@ -201,7 +201,7 @@ func (r *route) rotateLeader() {
 }
 
 func (r *route) maybeRequestRefresh() {
-	if r.client.getTime()-r.lookupTime >= refreshInterval && !r.refreshing && r.client.budget.trySpend(lookupCost) {
+	if r.client.getTime()-r.lookupTime >= refreshInterval {
 		r.requestRefresh()
 	}
 }

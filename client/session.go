@@ -216,7 +216,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients || response.IsEntry
 	s.isEntry.Store(response.IsEntry)
 	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
-	s.adjustOverloadInterval(response.IsOverloaded && response.HasManyClients)
+	s.adjustOverloadInterval(response.IsOverloaded && response.IsEntry)
 	s.streamCount = int(response.StreamCount)
 	if len(response.StandbyAddresses) > 0 {
 		s.standbyAddresses = response.StandbyAddresses
@@ -279,11 +279,8 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	for _, named := range response.otherFields.Routes {
 		s.node.client.getProducer(named.Log).route.applyLookup(named, now)
 	}
-	if response.otherFields.HasManyClients {
-		s.node.client.budget.isLimited.Store(true)
-	}
-	if response.otherFields.IsOverloaded {
-		s.node.client.budget.busyUntil.Store(int64(now + busyMemory))
+	if response.otherFields.HasManyClients && s.checksKeyWindows.Load() {
+		s.node.client.entries.recordCrowding()
 	}
 	deliverResults(answered, response.results)
 	s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)

@@ -179,9 +179,7 @@ func (w *watchdog) handleTick() {
 	if w.overdueTicks >= progress.delayFactor || w.ticksSinceResponse >= max(probeTicks, progress.delayFactor) ||
 		s.isLate.Load() {
 		w.overdueTicks = 0
-		if s.node.client.budget.trySpend(probeCost) {
-			s.requestProbe(1)
-		}
+		s.requestProbe(1)
 	}
 	if progress.isLate {
 		s.recordLateness()
