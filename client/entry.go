@@ -204,6 +204,12 @@ func (e *entrySet) addSession(added *session) {
 	if !isEntry && !added.node.publishSession(nil, added) {
 		added.end(errPathChanged)
 	}
+	if e.getMode() == modeDirect {
+		// The other servers announce new leaders, and answer lookups if this one fails.
+		for _, server := range e.client.binding.servers {
+			server.getSession()
+		}
+	}
 	e.client.resolver.reportChange()
 }
 
