@@ -322,7 +322,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 		case refusal != nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
 		case a.isEntry && localNode.Leader(ids.LogID(request.LogId)) != a.service.cluster.NodeID():
-			a.forwardAppend(state, request, nowMs)
+			a.forwardAppend(state, request, nowMs, queueDelay)
 		default:
 			batch = append(batch, node.Append{
 				Log:                ids.LogID(request.LogId),

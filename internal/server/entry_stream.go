@@ -13,6 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 )
@@ -26,8 +27,9 @@ const (
 )
 
 var (
-	errUnresolvedName = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "the entry node knows no log of this name")
-	errNoForwarding   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	errUnresolvedName  = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "the entry node knows no log of this name")
+	errEntryOverloaded = newBusyError("the entry node is overloaded")
+	errNoForwarding    = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the node forwards streamed appends only from cluster version %d on", ids.ClusterVersion4)
 )
 
@@ -67,13 +69,15 @@ func (a *appendStream) resolveName(state *catalog.State, request *weirv1.StreamA
 }
 
 // forwardAppend passes request, which the caller may send, to its log's leader on another node.
-func (a *appendStream) forwardAppend(state *catalog.State, request *weirv1.StreamAppend, nowMs uint64) {
+func (a *appendStream) forwardAppend(state *catalog.State, request *weirv1.StreamAppend, nowMs uint64, queueDelay time.Duration) {
 	logID := ids.LogID(request.LogId)
 	switch {
 	case state.ClusterVersion() < ids.ClusterVersion4:
 		a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNoForwarding}})
 	case state.IsLogDeleted(logID):
 		a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errLogDeleted}})
+	case queueDelay >= admission.MaxQueueDelay:
+		a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errEntryOverloaded}})
 	default:
 		request.TokenHash = a.caller.GetTokenHash()
 		a.service.entries.Forward(request, a.service.clock.convertSendTime(nowMs, cmp.Or(request.SendTimeMs, nowMs)), a)
