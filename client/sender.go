@@ -34,15 +34,6 @@ func (s *session) adjustOverloadInterval(isOverloaded bool) {
 	}
 }
 
-// sleep is precise only for a batch period, because that occupies a thread.
-func sleep(delay time.Duration) {
-	if delay > weirv1.MaxBatchPeriod {
-		time.Sleep(delay)
-	} else {
-		timer.Sleep(delay)
-	}
-}
-
 // trySendInline sends one append without a wake-up of sendBatches, and without blocking. It needs the mutexes of the
 // append's producer and of the session, whose queue must be empty.
 func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSent bool) {
@@ -95,7 +86,7 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 		s.mutex.Lock()
 		if delay := s.dueTime - now; delay > 0 {
 			s.mutex.Unlock()
-			sleep(delay)
+			timer.Sleep(delay)
 			now = c.getTime()
 			s.mutex.Lock()
 		}

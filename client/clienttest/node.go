@@ -88,7 +88,9 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 			return err
 		}
 		results = append(results, n.processAppends(ctx, request.GetAppends(), lateResults)...)
-		response := &weirv1.AppendStreamResponse{Results: results, MaxAppendBytes: weirv1.DefaultMaxAppendBytes}
+		response := &weirv1.AppendStreamResponse{
+			Results: results, MaxAppendBytes: weirv1.DefaultMaxAppendBytes, AnswersProbe: len(request.GetProbe()) > 0,
+		}
 		if err := stream.Send(response); err != nil {
 			return err
 		}

@@ -140,7 +140,7 @@ func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t 
 		c.Network.SetInterface("publisher", network.Conditions{}, network.Conditions{IsHolding: true})
 		time.AfterFunc(900*time.Millisecond, c.Network.Heal)
 		publishers.offerLoad(idleRate)
-		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
+		require.LessOrEqual(t, publishers.prefaceCount.Load(), int64(2*len(publishers.clients)), "an entry node and a standby")
 
 		for range 12 {
 			publishers.offerLoad(20)
