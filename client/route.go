@@ -98,7 +98,8 @@ func (r *route) selectAppendTarget(
 	if entries.getMode() == modeDirect || needsLookup {
 		return r.selectTarget(startTime)
 	}
-	if selected.session = r.findDirectSession(); selected.session == nil {
+	selected.session = r.findDirectSession()
+	if selected.session == nil {
 		selected.session, failure = entries.selectSession()
 	}
 	return selected, failure, r.client.getTime()
