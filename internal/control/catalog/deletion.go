@@ -7,6 +7,7 @@ import (
 )
 
 // Tombstone names a deleted log whose unreachable replicas may have kept serving it. It is never removed.
+// One with ID 0 only keeps the name of a deleted log until cluster version 4; see State.CheckNameReuse.
 type Tombstone struct {
 	ID   ids.LogID
 	Name string

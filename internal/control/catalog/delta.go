@@ -17,7 +17,9 @@ type Delta struct {
 	DeleteNodes    []ids.NodeID
 	PutLogs        []Log
 	DeleteLogs     []ids.LogID
-	PutTokens      []Token
+	// EndOffsets has an upper bound of the end of each log in DeleteLogs, by ID, for which one is known.
+	EndOffsets map[uint64]uint64
+	PutTokens  []Token
 	// DeleteTokens lists token hashes.
 	DeleteTokens  []string
 	PutTombstones []Tombstone
@@ -43,6 +45,7 @@ func (s *State) Apply(deltas ...*Delta) *State {
 		tombstones:     slices.Clip(s.tombstones),
 		revokedTokens:  slices.Clip(s.revokedTokens),
 		refusedTokens:  s.refusedTokens,
+		usedOffsets:    s.usedOffsets,
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
@@ -60,6 +63,9 @@ func (s *State) setContents(contents *Delta) {
 }
 
 func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
+	if s.ClusterVersion() < ids.ClusterVersion4 && delta.ClusterVersion >= ids.ClusterVersion4 {
+		s.recordEarlierDeletions()
+	}
 	s.clusterVersion = max(s.ClusterVersion(), delta.ClusterVersion)
 	for _, id := range delta.DeleteNodes {
 		delete(s.nodes, id)
@@ -69,12 +75,16 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		s.NextNodeID = max(s.NextNodeID, node.ID+1)
 	}
 	for _, id := range delta.DeleteLogs {
+		s.recordDeletion(s.Log(id), delta)
 		logs.setLog(id, nil)
 	}
 	for _, log := range delta.PutLogs {
 		former := s.Log(log.ID)
 		if former != nil && former.Settings != log.Settings && s.clusterVersion >= ids.ClusterVersion2 {
 			log.SettingsVersion = s.Version
+		}
+		if former == nil {
+			log.FirstOffset = max(log.FirstOffset, s.usedOffsets.findFirstOffset(log.Name))
 		}
 		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)

@@ -20,6 +20,7 @@ func (d *Delta) toMessage() *catalogv1.Delta {
 		DeleteNodes:    convertIntegers[uint32](d.DeleteNodes),
 		PutLogs:        convertAll(d.PutLogs, Log.toMessage),
 		DeleteLogs:     convertIntegers[uint64](d.DeleteLogs),
+		EndOffsets:     d.EndOffsets,
 		PutTokens:      convertAll(d.PutTokens, Token.toMessage),
 		DeleteTokens:   d.DeleteTokens,
 		PutTombstones:  convertAll(d.PutTombstones, Tombstone.toMessage),
@@ -38,6 +39,7 @@ func parseDelta(message *catalogv1.Delta) *Delta {
 		DeleteNodes:    convertIntegers[ids.NodeID](message.DeleteNodes),
 		PutLogs:        convertAll(message.PutLogs, parseLog),
 		DeleteLogs:     convertIntegers[ids.LogID](message.DeleteLogs),
+		EndOffsets:     message.EndOffsets,
 		PutTokens:      convertAll(message.PutTokens, parseToken),
 		DeleteTokens:   message.DeleteTokens,
 		PutTombstones:  convertAll(message.PutTombstones, parseTombstone),
@@ -60,6 +62,7 @@ func (s *State) toMessage() *catalogv1.State {
 		Tokens:         convertAll(s.Tokens(), (*Token).toMessage),
 		Tombstones:     convertAll(s.tombstones, Tombstone.toMessage),
 		RevokedTokens:  s.revokedTokens,
+		UsedOffsets:    s.usedOffsets.toMessage(),
 	}
 }
 
@@ -94,6 +97,7 @@ func parseState(message *catalogv1.State) *State {
 		PutTombstones: convertAll(message.Tombstones, parseTombstone),
 		DeleteTokens:  message.RevokedTokens,
 	})
+	state.usedOffsets = parseUsedOffsets(message.UsedOffsets)
 	return state
 }
 
@@ -147,6 +151,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		Moving:                 l.Moving,
 		NextGeneration:         l.NextGeneration,
 		SettingsVersion:        l.SettingsVersion,
+		FirstOffset:            l.FirstOffset,
 		Deleting:               l.Deleting,
 		ShrinkTerm:             l.ShrinkTerm,
 		PartitionCount:         int64(l.PartitionCount),
@@ -178,6 +183,7 @@ func parseLog(message *catalogv1.Log) Log {
 		Retiring:       convertIntegers[ids.ReplicaID](message.Retiring),
 		Moving:         message.Moving,
 		NextGeneration: message.NextGeneration,
+		FirstOffset:    message.FirstOffset,
 		Deleting:       message.Deleting,
 		ShrinkTerm:     message.ShrinkTerm,
 		PartitionCount: int(message.PartitionCount),
@@ -206,6 +212,7 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 
 		KafkaConsumersStopped: r.KafkaConsumersStopped,
 		SettingsChecksum:      r.SettingsChecksum,
+		ResumeOffset:          r.ResumeOffset,
 	}
 }
 
@@ -219,6 +226,7 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 
 		KafkaConsumersStopped: message.KafkaConsumersStopped,
 		SettingsChecksum:      message.SettingsChecksum,
+		ResumeOffset:          message.ResumeOffset,
 	}
 }
 

@@ -22,8 +22,11 @@ const (
 // Recovery records one forced recovery of a log.
 type Recovery struct {
 	// Offset is the first offset at which the log may differ from its history before the recovery.
-	Offset   uint64
-	Survivor ids.ReplicaID
+	Offset uint64
+	// ResumeOffset is that of the first record that is appended after the recovery. It is above every offset that a
+	// lost record can have had. It is 0 for the catalog, and below cluster version 4.
+	ResumeOffset uint64
+	Survivor     ids.ReplicaID
 	// Dropped lists the log's other replicas. They may have acknowledged records that Survivor lacks.
 	Dropped []ids.ReplicaID
 	// Term is the Raft term in which Survivor recorded a recovery of the catalog. It is 0 for a user log.
@@ -207,6 +210,7 @@ func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 	if recovery.Nonce != 0 {
 		recovery.SettingsChecksum = computeSettingsChecksum(logs.listLogs(), recovery.Offset)
 	}
+	s.skipLostOffsets(recovery, logs.listLogs())
 	for _, log := range logs.listLogs() {
 		changed := *log
 		if log.ID == ids.CatalogLog {

@@ -26,6 +26,7 @@ type State struct {
 	logs           logTable
 	tokensByHash   map[string]*Token
 	tombstones     []Tombstone
+	usedOffsets    usedOffsets
 	// revokedTokens has the hashes of the tokens that were deleted at cluster version 2 or later. It only grows.
 	revokedTokens []string
 	// refusedTokens has the hashes that a replaced history has revoked. It is local to a node, and is not encoded.

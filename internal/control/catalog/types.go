@@ -121,6 +121,8 @@ type Log struct {
 	Settings       Settings
 	// SettingsVersion is the version of the catalog that last changed Settings, or 0 below cluster version 2.
 	SettingsVersion uint64
+	// FirstOffset is that of the log's first record. State.Apply sets it above the offsets of deleted logs of this name.
+	FirstOffset uint64
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.

@@ -124,7 +124,7 @@ func (c *Cluster) probeReplicas(ctx context.Context, logs ...*catalog.Log) map[i
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	confirmed := c.confirmDeletion(ctx, marked, log, reachable)
+	confirmed, ends := c.confirmDeletion(ctx, marked, log, reachable)
 	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
 	if mayHaveQuorum && !isForced && marked.FindTombstone(log.ID) == nil {
 		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",
@@ -141,23 +141,29 @@ func (c *Cluster) finishDeletion(
 		if (mayHaveQuorum || len(log.Recoveries) > 0) && state.FindTombstone(log.ID) == nil {
 			delta.PutTombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
 		}
+		if state.ClusterVersion() < ids.ClusterVersion4 {
+			delta.PutTombstones = append(delta.PutTombstones, catalog.Tombstone{Name: log.Name})
+		} else if endOffset, isKnown := ends.computeEndOffset(log); isKnown {
+			delta.EndOffsets = map[uint64]uint64{uint64(log.ID): endOffset}
+		}
 		return delta, nil
 	})
 }
 
-// confirmDeletion returns the nodes of reachable that have durably deleted their replicas of log. It stops waiting once
-// the others have no quorum, because a node with a hung disk is reachable and never confirms.
+// confirmDeletion returns the nodes of reachable that have durably deleted their replicas of log, and the ends that
+// they report. It stops waiting once the others have no quorum, because a node with a hung disk is reachable and never confirms.
 func (c *Cluster) confirmDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool,
-) map[ids.NodeID]bool {
+) (confirmed map[ids.NodeID]bool, ends replicaEnds) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
-	confirmed := map[ids.NodeID]bool{}
+	confirmed = map[ids.NodeID]bool{}
+	ends = replicaEnds{}
 	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(reachable)), func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 })
 	callClusterService(ctx, c, hosts, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
-			_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
+			response, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
 				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),
 			})
 			if err != nil {
@@ -166,12 +172,15 @@ func (c *Cluster) confirmDeletion(
 			mutex.Lock()
 			defer mutex.Unlock()
 			confirmed[ids.NodeID(client.Recipient.NodeId)] = true
+			if response.ReplicaEnd != nil {
+				ends[ids.NodeID(client.Recipient.NodeId)] = response.ReplicaEnd
+			}
 			if !log.MayHaveQuorumWithout(confirmed) {
 				cancel()
 			}
 			return true, nil
 		})
-	return confirmed
+	return confirmed, ends
 }
 
 // waitForDeletionMark reports whether the node has deleted its replica of log without saving the catalog at expected.

@@ -174,6 +174,7 @@ func (c *Cluster) dropOtherReplicas(
 		if state.IsReplicaRemoved(log, recovery.Survivor) {
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
+		recovery.ResumeOffset = state.ChooseResumeOffset(state.Log(log), recovery)
 		recovered := state.Log(log).RecordRecovery(recovery)
 		return catalog.Delta{PutLogs: []catalog.Log{recovered}}, nil
 	})

@@ -216,14 +216,15 @@ func (v *service) WaitForVersion(
 	if s.catalog.Changed.WaitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {
 		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
 	}
-	if request.DeletedLogId != 0 && s.waitForDeletionMark(ctx, ids.LogID(request.DeletedLogId), expected) {
-		return &clusterv1.WaitForVersionResponse{}, nil
+	deletedLog := ids.LogID(request.DeletedLogId)
+	if deletedLog != 0 && s.waitForDeletionMark(ctx, deletedLog, expected) {
+		return &clusterv1.WaitForVersionResponse{ReplicaEnd: s.findReplicaEnd(deletedLog)}, nil
 	}
 	state, err := s.waitForPosition(ctx, expected)
 	if err == nil && request.FirstLogId != 0 {
 		err = s.waitForLeaders(ctx, state, ids.LogID(request.FirstLogId))
 	}
-	return &clusterv1.WaitForVersionResponse{}, ConvertError(err)
+	return &clusterv1.WaitForVersionResponse{ReplicaEnd: s.findReplicaEnd(deletedLog)}, ConvertError(err)
 }
 
 func (v *service) ReconcileLeaders(

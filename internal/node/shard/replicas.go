@@ -103,6 +103,7 @@ func (set *Set) StopReplica(log ids.LogID) error {
 	hosted.RestartConfig.Store(nil)
 	return hosted.shard.call(func() {
 		if hosted.replica != nil {
+			set.stoppedEnds.addEnd(hosted)
 			hosted.shard.stopReplica(hosted)
 		}
 		// No record of the replica may follow the WAL's delete record.

@@ -30,6 +30,8 @@ type Set struct {
 	loop     *eventLoop
 	// replicas maps ids.LogID to *HostedReplica. It includes those that do not run.
 	replicas sync.Map
+	// stoppedEnds has its own mutex.
+	stoppedEnds stoppedEnds
 	// hasDurableWrites means that the current group commit has a batch of a shard.
 	hasDurableWrites    atomic.Bool
 	loadSlots           *semaphore.Weighted

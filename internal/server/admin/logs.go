@@ -143,6 +143,9 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 			return nil, fmt.Errorf("log %q %w", name, catalog.ErrAlreadyExists)
 		}
 		if state.LogByName(name) == nil && !seen[name] {
+			if err := state.CheckNameReuse(name); err != nil {
+				return nil, err
+			}
 			// A decoded name aliases the whole request, which the catalog must not retain.
 			absent = append(absent, strings.Clone(name))
 			seen[name] = true
