@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -20,29 +18,11 @@ type Cursor struct {
 }
 
 // SetCursor stores offset under name. An update that returned an error may still take effect, but never after an update
-// that began later, from any client. It returns ErrOffsetOutOfRange if the log ends before offset, and ErrNotFound if
-// the log from which the client has read was deleted, even if another log now has its name. An offset that the client
-// has returned from both logs may be refused once for each name, unless the consumer began again with GetCursor. After a
-// refusal, so is every other offset that only the deleted log has returned, until GetCursor and a read have followed.
+// that began later, from any client. It returns ErrOffsetOutOfRange if the log ends before offset or a forced recovery has
+// lost the record before it, and ErrNotFound if offset is from a deleted log, even if another log now has its name.
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
 	logRoute := &c.getProducer(log).route
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
-	var origin cursorOrigin
-	if offset > 0 {
-		var isAmbiguous bool
-		origin, isAmbiguous = logRoute.origins.resolveCursorOrigin(name, offset)
-		if isAmbiguous {
-			return convertFailure(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
-				"offset=%d of cursor %q may belong to a deleted log that had the name %q", offset, name, log))
-		}
-		request.LogId = origin.logID
-		entry := logRoute.origins.positions.findEntry(&offset)
-		generation := cmp.Or(origin.generation, logRoute.getOffsetGeneration(cmp.Or(request.LogId, logRoute.getLogID()), entry))
-		request.RecoveryGeneration = selectEarlierGeneration(generation, origin.earliestGeneration)
-		if request.RecoveryGeneration != generation {
-			origin.source = nil // A refusal says nothing about the reader.
-		}
-	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
 	result, err := updateCursor(ctx, c, log, cachedToken, func(
@@ -54,10 +34,7 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
-		logRoute.origins.recordCursorLog(name, request.LogId, offset)
 	}
-	logRoute.origins.recordCursorFailure(name, offset, origin, err)
-	logRoute.recordRecoveryError(err)
 	return err
 }
 
@@ -66,20 +43,6 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.GetCursorResponse, error) {
 		return selected.session.service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
-	logRoute := &c.getProducer(log).route
-	history := readHistory{cmp.Or(response.GetLogId(), logRoute.getLogID()), response.GetCursor().GetRecoveryGeneration()}
-	// A v0.2.0 node sends no log ID, and the route's may be that of a deleted log.
-	if err == nil && response.LogId != 0 {
-		logRoute.origins.recordOffsets(history, response.GetCursor().GetOffset(), 0)
-		logRoute.origins.positions.add(response.GetCursor().GetOffset(), history)
-		logRoute.origins.recordCursorLog(name, response.LogId, response.GetCursor().GetOffset())
-	} else if err == nil || errors.Is(err, ErrNotFound) {
-		logRoute.origins.recordCursorRestart(name)
-	}
-	if err == nil {
-		logRoute.recordGeneration(history.logID, history.generation)
-		logRoute.origins.recordCursorGeneration(name, history)
-	}
 	return convertCursor(response.GetCursor()), err
 }
 
@@ -88,10 +51,8 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ListCursorsResponse, error) {
 		return selected.session.service.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
 	})
-	logRoute := &c.getProducer(log).route
 	var cursors []Cursor
 	for _, message := range response.GetCursors() {
-		logRoute.recordGeneration(logRoute.getLogID(), message.RecoveryGeneration)
 		cursors = append(cursors, convertCursor(message))
 	}
 	return cursors, err

@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -29,11 +27,11 @@ type Position struct {
 	generation *uint32
 }
 
-// AtOffset returns the position of the record with the given offset.
+// AtOffset returns the position of the record with the given offset. Offset 0 is the start of every log.
 func AtOffset(offset uint64) Position { return Position{offset: &offset} }
 
-// AtOffsetInGeneration is AtOffset for an offset from a Page with the given RecoveryGeneration. A read from it fails
-// with ErrOffsetOutOfRange if a later forced recovery may have replaced records below offset.
+// AtOffsetInGeneration is AtOffset for an offset from a Page with the given RecoveryGeneration. A read from it also
+// fails with ErrOffsetOutOfRange if a later forced recovery has kept other records below offset than the page's log had.
 func AtOffsetInGeneration(offset uint64, generation uint32) Position {
 	return Position{offset: &offset, generation: &generation}
 }
@@ -51,7 +49,7 @@ type Page struct {
 	NextOffset uint64
 	// FirstOffset is the oldest offset that retention has kept.
 	FirstOffset uint64
-	// EndOffset is the offset that the next appended record will get.
+	// EndOffset is the offset after the last record, or 0 if the log never had one.
 	EndOffset uint64
 	// RecoveryGeneration is 0 until a forced recovery of the log, and changes with each.
 	RecoveryGeneration uint32
@@ -59,9 +57,17 @@ type Page struct {
 
 // Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
 // reflects every append that was acknowledged before the call. At the end of the log it has no records. It returns
-// ErrNotFound once for each time that the client returned the offset of start for a log that has since been deleted.
+// ErrNotFound if the offset of start is from a deleted log, even if another log now has its name.
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
-	response, err := c.fetchPage(ctx, log, start, limit)
+	request := &weirv1.ReadRequest{
+		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
+		RecoveryGeneration: start.generation,
+	}
+	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
+		request.LogId = selected.logID
+		response, err := selected.session.service.Read(ctx, request)
+		return response, checkRoute(&c.getProducer(log).route, selected, 0, err)
+	})
 	if err != nil {
 		return Page{}, err
 	}
@@ -73,34 +79,6 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 
 		RecoveryGeneration: response.RecoveryGeneration,
 	}, nil
-}
-
-// fetchPage reads from the log that supplied the offset of start, or else from the one that has the name now.
-func (c *Client) fetchPage(ctx context.Context, log string, start Position, limit int) (*weirv1.ReadResponse, error) {
-	logRoute := &c.getProducer(log).route
-	origins := &logRoute.origins
-	held := origins.positions.findEntry(start.offset)
-	pinnedLogID := held.logID
-	request := &weirv1.ReadRequest{
-		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
-	}
-	requestTick := origins.beginRead()
-	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
-		request.LogId = cmp.Or(pinnedLogID, selected.logID)
-		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getStartGeneration(request.LogId, held))
-		response, err := selected.session.service.Read(ctx, request)
-		return response, checkRoute(logRoute, selected, pinnedLogID, err)
-	})
-	if err == nil || voidsOffsets(err) {
-		origins.positions.release(held, err != nil)
-	}
-	if err == nil {
-		origins.recordLog(request.LogId, requestTick)
-		origins.recordPage(readHistory{request.LogId, response.RecoveryGeneration}, response.NextOffset, len(response.Records))
-		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
-	}
-	logRoute.recordRecoveryError(err)
-	return response, err
 }
 
 // LookupKey returns the newest records with key, newest first. A limit of 0 selects 100. It is linearizable.
@@ -118,24 +96,13 @@ func (c *Client) LookupKeyBefore(
 }
 
 func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) ([]StoredRecord, error) {
-	logRoute := &c.getProducer(request.Log).route
-	pageEnds := &logRoute.origins.lookupEnds
-	held := pageEnds.findEntry(request.BeforeOffset)
-	pinnedLogID := held.logID
 	lookUp := func(ctx context.Context, selected target) (*weirv1.LookupKeyResponse, error) {
-		request.LogId = cmp.Or(pinnedLogID, selected.logID)
+		request.LogId = selected.logID
 		response, err := selected.session.service.LookupKey(ctx, request)
-		return response, checkRoute(logRoute, selected, pinnedLogID, err)
+		return response, checkRoute(&c.getProducer(request.Log).route, selected, 0, err)
 	}
 	response, err := callUnary(ctx, c, request.Log, lookUp)
-	if err == nil || errors.Is(err, ErrNotFound) {
-		pageEnds.release(held, err != nil)
-	}
-	records := convertRecords(response.GetRecords())
-	if len(records) > 0 {
-		pageEnds.add(records[len(records)-1].Offset, readHistory{logID: request.LogId})
-	}
-	return records, err
+	return convertRecords(response.GetRecords()), err
 }
 
 func clampLimit(limit int) uint32 { return uint32(min(max(limit, 0), math.MaxInt32)) }

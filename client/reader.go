@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 )
 
 // reusedResponseBytes is the size of a response that needs no allocation. Large ones cost the server less per byte.
@@ -23,20 +22,12 @@ type Reader struct {
 	route  *route
 	// start is where the reader was asked to begin.
 	start Position
-	// position is set by the first answer of the log's leader. Other goroutines read it.
-	position atomic.Pointer[readerPosition]
+	// position is set by the first answer of the log's leader.
+	position *readerPosition
 	// awaitsStartTime means that start is a time, and that no record has matched it.
 	awaitsStartTime bool
-	// heldStart is the offset of start if the client returned it, and otherwise zero.
-	heldStart returnedOffset
-	// addedTick is the tick of offsetOrigins at the reader's creation.
-	addedTick uint64
-	// isStartReleased means that the reader no longer counts as a holder of the offset of start.
-	isStartReleased bool
-	// hasEnded means that Next has reported that the position's log was deleted or recovered.
-	hasEnded atomic.Bool
-	lifetime context.Context
-	cancel   context.CancelFunc
+	lifetime        context.Context
+	cancel          context.CancelFunc
 
 	// At most one of opening and stream is set.
 	opening *streamOpening
@@ -53,22 +44,12 @@ type readerPosition struct {
 	generation *uint32
 }
 
-// getHistory takes an unknown generation for the first, so that every recovery is checked.
-func (p *readerPosition) getHistory() readHistory {
-	if p.generation == nil {
-		return readHistory{logID: p.logID}
-	}
-	return readHistory{logID: p.logID, generation: *p.generation}
-}
-
 // NewReader returns a reader of log that begins at start. The caller must close it.
 func (c *Client) NewReader(log string, start Position) *Reader {
 	reader := &Reader{
 		client: c, route: &c.getProducer(log).route, start: start, awaitsStartTime: start.unixNanos != nil,
 	}
-	reader.heldStart = reader.route.origins.positions.findEntry(start.offset)
 	reader.lifetime, reader.cancel = context.WithCancel(c.lifetime)
-	reader.route.origins.addReader(reader)
 	return reader
 }
 
@@ -85,8 +66,6 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	for r.lifetime.Err() == nil {
 		responses, err := r.receiveResponses(ctx)
 		if err != nil && r.lifetime.Err() == nil {
-			r.recordFailure(err)
-			r.route.recordRecoveryError(err)
 			return nil, err
 		}
 		if err == nil {
@@ -99,38 +78,20 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 }
 
 // Close ends the reader and any call to Next.
-func (r *Reader) Close() {
-	r.cancel()
-	r.route.origins.removeReader(r)
-}
-
-// recordFailure notes whether err, which the application gets, says that the reader's offsets are void.
-func (r *Reader) recordFailure(err error) {
-	if !voidsOffsets(err) {
-		return
-	}
-	r.hasEnded.Store(r.position.Load() != nil)
-	r.releaseStart(true)
-}
-
-func (r *Reader) releaseStart(isVoid bool) {
-	if !r.isStartReleased {
-		r.isStartReleased = true
-		r.route.origins.positions.release(r.heldStart, isVoid)
-	}
-}
+func (r *Reader) Close() { r.cancel() }
 
 // acceptResponses returns the records of responses, and moves the reader's position behind them. Heartbeats move it
 // too, so that a later stream cannot resolve the start again, after retention has removed records.
 func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error) {
-	previous := r.position.Load()
+	previous := r.position
 	expectedOffset := previous.nextOffset
 	if r.awaitsStartTime {
 		expectedOffset = nil
 	}
 	var records []StoredRecord
 	for _, batch := range responses.batches {
-		if firstOffset := batch.records[0].Offset; expectedOffset != nil && firstOffset != *expectedOffset {
+		firstOffset := batch.records[0].Offset
+		if expectedOffset != nil && !isValidSuccessor(*expectedOffset, firstOffset, responses.generation) {
 			r.closeStream()
 			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d",
 				r.route.log, firstOffset, *expectedOffset)
@@ -142,12 +103,8 @@ func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error
 			records = append(records, batch.records...)
 		}
 	}
-	r.route.origins.recordOffsets(readHistory{previous.logID, responses.generation}, responses.nextOffset, len(records))
-	r.position.Store(&readerPosition{
+	r.position = &readerPosition{
 		logID: previous.logID, nextOffset: new(responses.nextOffset), generation: new(responses.generation),
-	})
-	if previous.generation == nil || *previous.generation != responses.generation {
-		r.route.recordGeneration(previous.logID, responses.generation)
 	}
 	// A resumed stream starts at an offset, and so has the records before the start time too.
 	for r.awaitsStartTime && len(records) > 0 {
@@ -160,6 +117,12 @@ func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error
 		r.returnedBatches = responses.batches
 	}
 	return records, nil
+}
+
+// isValidSuccessor reports whether a read from expectedOffset may begin at offset. A log skips offsets only at its start
+// and after a forced recovery.
+func isValidSuccessor(expectedOffset, offset uint64, generation uint32) bool {
+	return offset == expectedOffset || (offset > expectedOffset && (expectedOffset == 0 || generation != 0))
 }
 
 // receiveResponses sets r.position unless it fails.

@@ -18,8 +18,6 @@ const refreshInterval = 200 * time.Millisecond
 type route struct {
 	client *Client
 	log    string
-	// origins has its own mutex.
-	origins offsetOrigins
 	// fencingTokens maps a cursor's name to the token from its latest update.
 	fencingTokens   sync.Map
 	cursorProducers cursorProducers
@@ -36,7 +34,6 @@ type route struct {
 	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
 	recoveryGeneration uint32
-	readHistory        readHistory
 	// nextReplica is the index in replicas of the next node to try without a hint.
 	nextReplica int
 	refreshing  bool

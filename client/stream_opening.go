@@ -56,9 +56,10 @@ func (r *Reader) waitForStream(ctx context.Context) (tailResponses, error) {
 
 func (r *Reader) startOpening() *streamOpening {
 	request := &weirv1.TailRequest{Log: r.route.log, From: r.start.offset, FromTimeUnixNanos: r.start.unixNanos}
-	pinnedLogID, generation := r.heldStart.logID, r.start.generation
-	if position := r.position.Load(); position != nil {
-		pinnedLogID, generation = position.logID, position.generation
+	request.RecoveryGeneration = r.start.generation
+	var pinnedLogID uint64
+	if position := r.position; position != nil {
+		pinnedLogID, request.RecoveryGeneration = position.logID, position.generation
 		if position.nextOffset != nil {
 			request.From, request.FromTimeUnixNanos = position.nextOffset, nil
 		}
@@ -67,21 +68,16 @@ func (r *Reader) startOpening() *streamOpening {
 		request.MaxBytes = reusedResponseBytes
 	}
 	opening := &streamOpening{done: make(chan struct{}), request: request}
-	requestTick := r.route.origins.beginRead()
 	go func() {
 		defer close(opening.done)
 		opening.err = r.client.callLeader(r.lifetime, request.Log, &opening.lastFailure, func(selected target) (err error) {
 			request.LogId = cmp.Or(pinnedLogID, selected.logID)
-			request.RecoveryGeneration = cmp.Or(generation, r.route.getStartGeneration(request.LogId, r.heldStart))
 			opening.stream, err = openTailStream(r.lifetime, selected.session, request)
 			if err == nil {
 				opening.responses, err = opening.stream.takeResponses(r.lifetime)
 			}
 			return checkRoute(r.route, selected, pinnedLogID, err)
 		})
-		if opening.isAnsweredByLog() {
-			r.route.origins.recordLog(request.LogId, requestTick)
-		}
 	}()
 	return opening
 }
@@ -92,15 +88,11 @@ func (r *Reader) finishOpening() (tailResponses, error) {
 	opening := r.opening
 	r.opening = nil
 	request := opening.request
-	if r.position.Load() == nil && opening.isAnsweredByLog() {
-		r.position.Store(&readerPosition{
-			logID: request.LogId, nextOffset: request.From, generation: request.RecoveryGeneration,
-		})
-		r.releaseStart(voidsOffsets(opening.err))
+	if r.position == nil && opening.isAnsweredByLog() {
+		r.position = &readerPosition{logID: request.LogId, nextOffset: request.From, generation: request.RecoveryGeneration}
 	}
 	if opening.err == nil {
 		r.stream = opening.stream
-		r.route.recordGeneration(request.LogId, opening.responses.generation)
 	}
 	return opening.responses, opening.err
 }
