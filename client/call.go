@@ -18,9 +18,9 @@ const failoverTimeout = 5 * time.Second
 var errStaleRoute = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the route led to a deleted log")
 
 // checkRoute returns errStaleRoute in place of err if that denies selected.logID and pinnedLogID is 0. A request names
-// pinnedLogID, the log from which the application has its offset, or else selected.logID.
+// pinnedLogID, the log to which a reader is bound, or else selected.logID.
 func checkRoute(logRoute *route, selected target, pinnedLogID uint64, err error) error {
-	if pinnedLogID != 0 || weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+	if pinnedLogID != 0 || !weirv1.ExtractError(err).IsAbsence() {
 		return err
 	}
 	logRoute.discardLog(selected.logID)

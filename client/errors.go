@@ -18,7 +18,7 @@ var (
 	// ErrTimeout means that the call ended without a result: its deadline passed, its context was
 	// cancelled, or the client was closed. An append may or may not be stored.
 	ErrTimeout = errors.New("timeout")
-	// ErrNotFound means that the log or the cursor does not exist.
+	// ErrNotFound means that the log or the cursor does not exist, or that the offset is from a deleted log of the same name.
 	ErrNotFound = errors.New("not found")
 	// ErrInvalid means that an argument is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid request")
@@ -46,7 +46,8 @@ type Error struct {
 	message string
 	// RetryAfter is the delay that the server asked for with ErrBusy.
 	RetryAfter time.Duration
-	// FirstOffset is the log's oldest offset, with ErrOffsetOutOfRange.
+	// FirstOffset is the log's oldest offset, with ErrOffsetOutOfRange. With ErrNotFound, it is not 0 if a new log
+	// has the name, and begins there.
 	FirstOffset uint64
 	// NextOffset is the end of the log, with ErrConditionFailed and ErrOffsetOutOfRange.
 	NextOffset uint64

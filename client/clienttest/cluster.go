@@ -37,12 +37,14 @@ type Cluster struct {
 
 	mutex sync.Mutex
 	// changed is closed and replaced when a record is stored, a leader moves or a node resumes.
-	changed     chan struct{}
-	logsByName  map[string]*logState
-	logsByID    map[uint64]*logState
-	lastLogID   uint64
-	interceptor Interceptor
-	delayed     []*weirv1.StreamAppend
+	changed    chan struct{}
+	logsByName map[string]*logState
+	logsByID   map[uint64]*logState
+	lastLogID  uint64
+	// firstOffsets has the first offset of the next log of each deleted name.
+	firstOffsets map[string]uint64
+	interceptor  Interceptor
+	delayed      []*weirv1.StreamAppend
 }
 
 // Start returns a cluster of nodeCount nodes that stops when the test ends. options can add TLS or
@@ -63,7 +65,8 @@ func Start(t testing.TB, nodeCount int, options ...grpc.ServerOption) *Cluster {
 // StartOnListeners is Start with one node on each of listeners. With in-memory listeners and client.WithDialer, a test
 // can run under testing/synctest.
 func StartOnListeners(t testing.TB, listeners []net.Listener, options ...grpc.ServerOption) *Cluster {
-	c := &Cluster{changed: make(chan struct{}), logsByName: map[string]*logState{}, logsByID: map[uint64]*logState{}}
+	c := &Cluster{changed: make(chan struct{}), firstOffsets: map[string]uint64{},
+		logsByName: map[string]*logState{}, logsByID: map[uint64]*logState{}}
 	options = append(slices.Clip(options),
 		grpc.ForceServerCodecV2(weirv1.Codec{}),
 		weirv1.AllowKeepalive(),
@@ -105,16 +108,19 @@ func (c *Cluster) CreateLogs(names ...string) {
 		for _, name := range names {
 			if c.logsByName[name] == nil {
 				c.lastLogID++
-				log := &logState{name: name, id: c.lastLogID}
+				log := newLogState(name, c.lastLogID, c.firstOffsets[name])
 				c.logsByName[name], c.logsByID[log.id] = log, log
 			}
 		}
 	})
 }
 
-// DeleteLog removes a log that exists.
+// DeleteLog removes a log that exists. The next log of its name continues after its offsets.
 func (c *Cluster) DeleteLog(name string) {
 	c.update(func() {
+		if endOffset := c.logsByName[name].getEndOffset(); endOffset > 0 {
+			c.firstOffsets[name] = endOffset + 1
+		}
 		delete(c.logsByID, c.logsByName[name].id)
 		delete(c.logsByName, name)
 	})
@@ -127,7 +133,7 @@ func (c *Cluster) SetLeader(log string, nodeIndex int) {
 
 // Trim makes the records of log below firstOffset unreadable, as retention does.
 func (c *Cluster) Trim(log string, firstOffset uint64) {
-	c.update(func() { c.logsByName[log].firstOffset = firstOffset })
+	c.update(func() { c.logsByName[log].trimmedOffset = firstOffset })
 }
 
 // SetFrozen stops or resumes a node's answers and heartbeats. Its connections stay open.

@@ -17,9 +17,18 @@ type logState struct {
 	leaderIndex int
 	sequencer   sequencer.State
 	lastIndex   uint64
-	firstOffset uint64
-	records     []*weirv1.StoredRecord
-	payload     []byte
+	// records[0] has startOffset, and those below trimmedOffset are unreadable.
+	startOffset, trimmedOffset uint64
+	records                    []*weirv1.StoredRecord
+	payload                    []byte
+}
+
+func newLogState(name string, id, startOffset uint64) *logState {
+	log := &logState{name: name, id: id, startOffset: startOffset}
+	if startOffset > 0 {
+		_, _ = log.commitPayload(sequencer.EncodeBeginHistory(id, startOffset, sequencer.Settings{})) // It cannot fail.
+	}
+	return log
 }
 
 var outcomeCodes = map[sequencer.Outcome]weirv1.ErrorCode{
@@ -73,7 +82,7 @@ func (l *logState) storeAppend(request *weirv1.StreamAppend) *weirv1.AppendResul
 	if result.Outcome == sequencer.OutcomeStored {
 		for _, source := range request.Records {
 			l.records = append(l.records, &weirv1.StoredRecord{
-				Offset: l.getEndOffset(), TimestampUnixNanos: result.Timestamp,
+				Offset: l.startOffset + uint64(len(l.records)), TimestampUnixNanos: result.Timestamp,
 				Key: source.Key, Value: source.Value, Headers: source.Headers,
 			})
 		}
@@ -83,28 +92,43 @@ func (l *logState) storeAppend(request *weirv1.StreamAppend) *weirv1.AppendResul
 	}
 }
 
-func (l *logState) getEndOffset() uint64 { return uint64(len(l.records)) }
+func (l *logState) getEndOffset() uint64 { return l.sequencer.NextOffset() }
+
+func (l *logState) getFirstOffset() uint64 { return max(l.trimmedOffset, l.sequencer.FirstOffset()) }
+
+// checkOffsetLog fails if offset is from a deleted log of the same name.
+func (l *logState) checkOffsetLog(offset uint64) error {
+	if 0 < offset && offset < l.startOffset {
+		return &weirv1.Error{
+			Code: weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, Message: "the offset is from a deleted log", FirstOffset: l.startOffset,
+		}
+	}
+	return nil
+}
 
 func (l *logState) readRecords(request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
-	start := l.firstOffset
+	if err := l.checkOffsetLog(request.GetFrom()); err != nil {
+		return nil, err
+	}
+	start := l.getFirstOffset()
 	if request.From != nil {
-		start = *request.From
+		start = cmp.Or(*request.From, l.sequencer.FirstOffset())
 	} else if request.FromTimeUnixNanos != nil {
 		index, _ := slices.BinarySearchFunc(l.records, *request.FromTimeUnixNanos, func(stored *weirv1.StoredRecord, unixNanos int64) int {
 			return cmp.Compare(stored.TimestampUnixNanos, unixNanos)
 		})
-		start = max(start, uint64(index))
+		start = max(start, l.sequencer.FirstOffset()+uint64(index))
 	}
-	if start < l.firstOffset || start > l.getEndOffset() {
+	if start < l.getFirstOffset() || start > l.getEndOffset() {
 		return nil, &weirv1.Error{
 			Code: weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, Message: "the log does not have the offset",
-			FirstOffset: l.firstOffset, NextOffset: l.getEndOffset(),
+			FirstOffset: l.getFirstOffset(), NextOffset: l.getEndOffset(),
 		}
 	}
-	response := &weirv1.ReadResponse{NextOffset: start, EndOffset: l.getEndOffset(), FirstOffset: l.firstOffset}
+	response := &weirv1.ReadResponse{NextOffset: start, EndOffset: l.getEndOffset(), FirstOffset: l.getFirstOffset()}
 	for size := 0; response.NextOffset < response.EndOffset && size < 1<<20 &&
 		len(response.Records) < int(cmp.Or(request.Limit, 1000)); response.NextOffset++ {
-		stored := l.records[response.NextOffset]
+		stored := l.records[response.NextOffset-l.startOffset]
 		response.Records, size = append(response.Records, stored), size+stored.SizeVT()
 	}
 	return response, nil
@@ -115,5 +139,5 @@ func (l *logState) describeCursor(name string) *weirv1.Cursor {
 	if !found {
 		return nil
 	}
-	return &weirv1.Cursor{Name: name, Offset: offset, LagRecords: l.getEndOffset() - offset}
+	return &weirv1.Cursor{Name: name, Offset: offset, LagRecords: sequencer.Gaps(l.sequencer.Gaps()).CountRecords(offset, l.getEndOffset())}
 }

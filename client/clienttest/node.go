@@ -201,9 +201,12 @@ func (n *node) Tail(request *weirv1.TailRequest, stream weirv1.LogService_TailSe
 
 func (n *node) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
 	return callLog(ctx, n, request.Log, request.LogId, func(log *logState) (*weirv1.LookupKeyResponse, error) {
+		if err := log.checkOffsetLog(request.GetBeforeOffset()); err != nil {
+			return nil, err
+		}
 		response := &weirv1.LookupKeyResponse{}
-		for _, stored := range slices.Backward(log.records[log.firstOffset:]) {
-			isSelected := bytes.Equal(stored.Key, request.Key) &&
+		for _, stored := range slices.Backward(log.records) {
+			isSelected := stored.Offset >= log.trimmedOffset && bytes.Equal(stored.Key, request.Key) &&
 				(request.BeforeOffset == nil || stored.Offset < *request.BeforeOffset)
 			if isSelected && len(response.Records) < int(cmp.Or(request.Limit, 100)) {
 				response.Records = append(response.Records, stored)
@@ -214,21 +217,24 @@ func (n *node) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) 
 }
 
 func (n *node) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) (*weirv1.SetCursorResponse, error) {
-	return commitCommand[weirv1.SetCursorResponse](ctx, n, request.Log, request.LogId,
+	return commitCommand[weirv1.SetCursorResponse](ctx, n, request.Log, request.LogId, request.Offset,
 		sequencer.EncodeSetCursor(request.Name, request.Offset))
 }
 
 func (n *node) DeleteCursor(
 	ctx context.Context, request *weirv1.DeleteCursorRequest,
 ) (*weirv1.DeleteCursorResponse, error) {
-	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, 0,
+	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, 0, 0,
 		sequencer.EncodeDeleteCursor(request.Name))
 }
 
 func commitCommand[Response any](
-	ctx context.Context, n *node, name string, logID uint64, payload []byte,
+	ctx context.Context, n *node, name string, logID, offset uint64, payload []byte,
 ) (*Response, error) {
 	return callLog(ctx, n, name, logID, func(log *logState) (*Response, error) {
+		if err := log.checkOffsetLog(offset); err != nil {
+			return nil, err
+		}
 		if _, failure := log.commitPayload(payload); failure != nil {
 			return nil, failure
 		}
@@ -269,7 +275,7 @@ func (n *node) DescribeLog(
 	return callLog(ctx, n, request.Name, 0, func(log *logState) (*weirv1.DescribeLogResponse, error) {
 		return &weirv1.DescribeLogResponse{
 			Name: log.name, Id: log.id, Leader: fmt.Sprint("n", log.leaderIndex+1),
-			FirstOffset: log.firstOffset, NextOffset: log.getEndOffset(),
+			FirstOffset: log.getFirstOffset(), NextOffset: log.getEndOffset(),
 		}, nil
 	})
 }

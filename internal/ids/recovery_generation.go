@@ -23,6 +23,8 @@ type RecoveryPoint struct {
 	Generation uint32
 	// Offset is the first at which the history may differ from the previous one.
 	Offset uint64
+	// ResumeOffset is that of the first record appended in this history, or 0 if it has used the lost offsets again.
+	ResumeOffset uint64
 }
 
 // FindSharedOffset returns the offset below which a log with points still has the records that it had in generation.
@@ -39,4 +41,16 @@ func FindSharedOffset(points []RecoveryPoint, generation uint32) uint64 {
 		return 0
 	}
 	return sharedOffset
+}
+
+// FindLossOffset returns the start of the records that the recoveries in points may have lost, if offset follows one of
+// them. The caller must know that the log has no record that ends at offset.
+func FindLossOffset(points []RecoveryPoint, offset uint64) (lossOffset uint64, isLost bool) {
+	lossOffset = offset
+	for _, point := range points {
+		if offset < point.ResumeOffset {
+			lossOffset = min(lossOffset, point.Offset)
+		}
+	}
+	return lossOffset, lossOffset < offset
 }

@@ -19,6 +19,9 @@ func (s *logService) SetCursor(
 		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
 			return nil, err
 		}
+		if err := s.checkOffsetLog(log, &request.Offset); err != nil {
+			return nil, err
+		}
 		nextToken, err := updateCursor(ctx, localNode, node.CursorUpdate{
 			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
 			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,

@@ -56,6 +56,18 @@ func (s *logService) checkLogID(name string, actualID, expectedID ids.LogID) err
 	}
 }
 
+// checkOffsetLog fails if offset, which may be nil, is from a deleted log that had the name of the log id.
+func (s *logService) checkOffsetLog(id ids.LogID, offset *uint64) error {
+	if log := s.cluster.Catalog().Log(id); log != nil && offset != nil && log.IsFormerOffset(*offset) {
+		refusal := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"offset=%d is from a deleted log with the name %q; the present one begins at offset %d",
+			*offset, log.Name, log.FirstOffset)
+		refusal.FirstOffset = log.FirstOffset
+		return refusal
+	}
+	return nil
+}
+
 // readRecords reads from the local replica, and refuses an offset beyond the end of the log.
 func readRecords(ctx context.Context, localNode Node, request node.ReadRequest) (node.ReadResult, error) {
 	result, err := localNode.Read(ctx, request)
@@ -75,7 +87,7 @@ func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) 
 		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
 			"from and from_time_unix_nanos exclude each other")
 	}
-	if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
+	if err := cmp.Or(s.checkLogID(request.Log, log, ids.LogID(request.LogId)), s.checkOffsetLog(log, request.From)); err != nil {
 		return node.ReadRequest{}, err
 	}
 	return node.ReadRequest{
@@ -130,6 +142,9 @@ func (s *logService) LookupKey(
 		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
 			return nil, err
 		}
+		if err := s.checkOffsetLog(log, request.BeforeOffset); err != nil {
+			return nil, err
+		}
 		records, err := localNode.LookupKey(ctx, log, request.Key, beforeOffset, limit)
 		return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
 	}
@@ -151,7 +166,7 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 		err := s.serveTail(position, stream)
 		// advancePosition replaces the pointer before each response.
 		isBound := position.LogId == request.LogId || position.RecoveryGeneration != initialGeneration
-		if isBound || weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+		if isBound || !weirv1.ExtractError(err).IsAbsence() {
 			return err
 		}
 		// Only this node's catalog chose the ID, and the name may belong to a later log.

@@ -65,3 +65,8 @@ func ExtractError(err error) *Error {
 	}
 	return nil
 }
+
+// IsAbsence reports whether e, which may be nil, is a NOT_FOUND that does not merely refuse an offset of a deleted log.
+func (e *Error) IsAbsence() bool {
+	return e.GetCode() == ErrorCode_ERROR_CODE_NOT_FOUND && e.GetFirstOffset() == 0
+}

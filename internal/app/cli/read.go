@@ -76,7 +76,7 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 		defer cluster.Close()
 		printer := &recordPrinter{
 			readOptions: settings, cluster: cluster, log: arguments[0],
-			json: options.json, output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10),
+			endOffset: math.MaxUint64, json: options.json, output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10),
 		}
 		ctx := command.Context()
 		if flags.Changed("key") {
@@ -94,6 +94,8 @@ type recordPrinter struct {
 	log     string
 	json    bool
 	output  *bufio.Writer
+	// endOffset leaves out the records that arrive later, so that the command finishes under load.
+	endOffset uint64
 }
 
 func (p *recordPrinter) printKey(ctx context.Context, key []byte) error {
@@ -134,10 +136,9 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 		p.start = client.AtOffset(page.NextOffset)
 	}
 	if !follow {
-		// Records that arrive later are left out, so that the command finishes under load.
-		p.limit = int(min(uint64(p.limit), page.EndOffset-min(page.NextOffset, page.EndOffset)))
+		p.endOffset = page.EndOffset
 	}
-	if err != nil || p.limit == 0 {
+	if err != nil || p.limit == 0 || page.NextOffset >= p.endOffset {
 		return err
 	}
 	reader := p.cluster.NewReader(p.log, p.start)
@@ -182,6 +183,10 @@ func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, fo
 func (p *recordPrinter) printRecords(ctx context.Context, records []client.StoredRecord, follow bool) error {
 	records = records[:min(len(records), p.limit)]
 	p.limit -= len(records)
+	if last := slices.IndexFunc(records, func(record client.StoredRecord) bool { return record.Offset+1 >= p.endOffset }); last >= 0 {
+		records = records[:last+1]
+		p.limit = 0
+	}
 	encoder := json.NewEncoder(p.output)
 	for index := range records {
 		// A bufio.Writer keeps its first error for Flush.

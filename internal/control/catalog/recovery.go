@@ -107,7 +107,7 @@ func (l *Log) ListRecoveryPoints() (points []ids.RecoveryPoint) {
 	for i, recovery := range l.Recoveries {
 		checksum = recovery.updateChecksum(checksum)
 		generation := ids.NewRecoveryGeneration(i+1, checksum)
-		points = append(points, ids.RecoveryPoint{Generation: generation, Offset: recovery.Offset})
+		points = append(points, ids.RecoveryPoint{Generation: generation, Offset: recovery.Offset, ResumeOffset: recovery.ResumeOffset})
 	}
 	return points
 }

@@ -131,6 +131,8 @@ type Position struct {
 	// The records in [FirstOffset, NextOffset) are readable: from the store below AppliedOffset, and from
 	// Tail after it.
 	FirstOffset, AppliedOffset, NextOffset uint64
+	// Gaps has the offsets below NextOffset that no record has.
+	Gaps sequencer.Gaps
 }
 
 // SnapshotRequest holds the parameters of a snapshot transfer.

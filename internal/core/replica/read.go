@@ -79,7 +79,7 @@ func (r *Replica) completeReads(now time.Duration) {
 func (r *Replica) Position() Position {
 	return Position{
 		Index: r.sequencedIndex, FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset,
-		NextOffset: r.state.NextOffset(),
+		NextOffset: r.state.NextOffset(), Gaps: r.state.Gaps(),
 	}
 }
 

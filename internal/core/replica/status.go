@@ -57,6 +57,8 @@ type Status struct {
 	// LastTerm is the term of the entry at LastIndex.
 	LastTerm                               uint64
 	FirstOffset, AppliedOffset, NextOffset uint64
+	// Gaps is Position.Gaps.
+	Gaps sequencer.Gaps
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
@@ -120,7 +122,8 @@ func (r *Replica) Status() Status {
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
 		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
-		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(), FullResources: r.listFullResources(),
+		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(), Gaps: r.state.Gaps(),
+		FullResources: r.listFullResources(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.apply.isApplying {

@@ -25,7 +25,7 @@ const (
 	maxReadBytes       = 4 << 20
 )
 
-// ReadRequest selects consecutive records of one log.
+// ReadRequest selects consecutive records of one log. A read ends at a gap in the offsets, and the next one passes it.
 type ReadRequest struct {
 	Log ids.LogID
 	// From is the first offset, and FromTime the lowest timestamp in Unix nanoseconds. With neither, the read
@@ -123,9 +123,12 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 	var result ReadResult
 	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry { return r.Tail(nil, from, request.MaxBytes) }
 	err := reader.readView(ctx, request.Log, request.Linearizable, selectTail, func(view *shard.LogView) error {
-		if from < view.FirstOffset && request.From != nil {
-			return newOutOfRangeError(from, view.Position)
+		if request.From != nil {
+			if err := reader.checkStart(view, from); err != nil {
+				return err
+			}
 		}
+		from, _ = view.Gaps.FindRun(from, view.NextOffset)
 		result = ReadResult{
 			NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset,
 		}
@@ -136,6 +139,23 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 		return reader.collectRecords(ctx, view, &request, &result)
 	})
 	return result, err
+}
+
+// checkStart refuses a read from an offset that retention has removed, or that follows a lost record.
+func (reader *Reader) checkStart(view *shard.LogView, from uint64) error {
+	isInsideGap := view.Gaps.IsInside(from)
+	if isInsideGap || from > view.NextOffset {
+		if err := reader.config.Replicas.GetRecoveryPoints(view.Log).ExplainAbsence(from); err != nil {
+			return err
+		}
+	}
+	if isInsideGap {
+		return newOutOfRangeError("belongs to another history of the log", from, view.Position)
+	}
+	if start, _ := view.Gaps.FindRun(from, view.NextOffset); start < view.FirstOffset {
+		return newOutOfRangeError("was removed by retention", from, view.Position)
+	}
+	return nil
 }
 
 // readNextCommit takes its view at the commit, which saves a tailing reader a second task on the shard.
@@ -151,7 +171,7 @@ func (reader *Reader) readNextCommit(ctx context.Context, request ReadRequest) (
 	}
 	result := ReadResult{NextOffset: from, EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
 	isEvicted := func(entry checkpoint.CommittedEntry) bool { return entry.IsEvicted() }
-	if from >= max(view.AppliedOffset, view.FirstOffset) && !slices.ContainsFunc(view.Tail, isEvicted) {
+	if from >= max(view.AppliedOffset, view.FirstOffset) && !view.Gaps.IsInside(from) && !slices.ContainsFunc(view.Tail, isEvicted) {
 		err = reader.collectRecords(ctx, view, &request, &result)
 	}
 	return result, err
@@ -162,15 +182,19 @@ func (reader *Reader) collectRecords(
 	ctx context.Context, view *shard.LogView, request *ReadRequest, result *ReadResult,
 ) error {
 	sizeBytes := 0
-	if result.NextOffset < view.AppliedOffset {
+	var storedEnd uint64
+	result.NextOffset, storedEnd = view.Gaps.FindRun(result.NextOffset, view.AppliedOffset)
+	if result.NextOffset < storedEnd {
 		if err := reader.readDisk(ctx, request.MaxBytes, func() (err error) {
-			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset,
+			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, storedEnd,
 				request.Limit, request.MaxBytes)
 			return err
 		}); err != nil {
 			return err
 		}
-		result.NextOffset += uint64(len(result.Records))
+		if count := len(result.Records); count > 0 {
+			result.NextOffset = result.Records[count-1].Offset + 1
+		}
 		if result.NextOffset < view.AppliedOffset {
 			return nil
 		}
@@ -272,9 +296,9 @@ func (reader *Reader) findOffsetByTime(
 	return offset, position, err
 }
 
-func newOutOfRangeError(offset uint64, position replica.Position) error {
+func newOutOfRangeError(reason string, offset uint64, position replica.Position) error {
 	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
-		"offset=%d was removed by retention: first_offset=%d", offset, position.FirstOffset)
+		"offset=%d %s: first_offset=%d", offset, reason, position.FirstOffset)
 	err.FirstOffset = position.FirstOffset
 	err.NextOffset = position.NextOffset
 	return err

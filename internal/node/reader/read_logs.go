@@ -33,8 +33,10 @@ func (reader *Reader) ReadLogs(
 func (reader *Reader) readFromView(
 	ctx context.Context, view *shard.LogView, from uint64, maxBytes int,
 ) (ReadResult, error) {
-	if from < view.FirstOffset {
-		return ReadResult{}, newOutOfRangeError(from, view.Position)
+	if from <= view.NextOffset {
+		if err := reader.checkStart(view, from); err != nil {
+			return ReadResult{}, err
+		}
 	}
 	result := ReadResult{NextOffset: from, EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
 	if from >= view.NextOffset || maxBytes <= 0 {

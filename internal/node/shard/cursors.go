@@ -55,6 +55,10 @@ func (set *Set) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, 
 		return 0, ErrClosed
 	}
 	result, err := sink.waitForResult(ctx)
+	if update.Offset != nil && weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE &&
+		weirv1.ExtractError(err).RecoveryGeneration == 0 {
+		err = cmp.Or(set.GetRecoveryPoints(update.Log).ExplainAbsence(*update.Offset), err)
+	}
 	return result.RequestID, err
 }
 
@@ -114,11 +118,11 @@ func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Curso
 	var cursors []*weirv1.Cursor
 	generation := set.GetRecoveryPoints(log).GetGeneration()
 	if err := set.InspectReplica(ctx, log, true, func(r *replica.Replica) {
-		nextOffset := r.Position().NextOffset
+		position := r.Position()
 		for name, offset := range r.Cursors() {
 			cursors = append(cursors, &weirv1.Cursor{
-				Name: name, Offset: offset, LagRecords: nextOffset - offset, RecoveryGeneration: generation,
-				Revision: r.CursorRevision(name), Metadata: r.CursorMetadata(name),
+				Name: name, Offset: offset, LagRecords: position.Gaps.CountRecords(offset, position.NextOffset),
+				RecoveryGeneration: generation, Revision: r.CursorRevision(name), Metadata: r.CursorMetadata(name),
 			})
 		}
 	}); err != nil {

@@ -52,7 +52,7 @@ var replicaGauges = [...]replicaGauge{
 		false,
 		func(status *replica.Status) (highest uint64) {
 			for _, offset := range status.Cursors {
-				highest = max(highest, status.NextOffset-offset)
+				highest = max(highest, status.Gaps.CountRecords(offset, status.NextOffset))
 			}
 			return highest
 		},

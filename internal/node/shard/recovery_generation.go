@@ -45,9 +45,21 @@ func (r RecoveryPoints) CheckOffset(offset *uint64, generation *uint32) error {
 	if *offset <= recoveryOffset {
 		return nil
 	}
+	return r.newRecoveryError(*offset, recoveryOffset)
+}
+
+// ExplainAbsence returns the error for an offset at which no record of the log ends, or nil unless a recovery is the cause.
+func (r RecoveryPoints) ExplainAbsence(offset uint64) error {
+	if recoveryOffset, isLost := ids.FindLossOffset(r, offset); isLost {
+		return r.newRecoveryError(offset, recoveryOffset)
+	}
+	return nil
+}
+
+func (r RecoveryPoints) newRecoveryError(offset, recoveryOffset uint64) error {
 	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
 		"offset=%d is from before a forced recovery, which may have replaced the records from recovery_offset=%d on",
-		*offset, recoveryOffset)
+		offset, recoveryOffset)
 	err.RecoveryGeneration = r.GetGeneration()
 	err.RecoveryOffset = recoveryOffset
 	return err

@@ -95,6 +95,10 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		}
 		// A negative offset becomes one beyond the end.
 		read := node.LogRead{Log: log.ID, From: uint64(partition.FetchOffset)}
+		if log.IsFormerOffset(read.From) {
+			// After OFFSET_OUT_OF_RANGE, a consumer with the default auto.offset.reset would skip to the end.
+			read.From = 0
+		}
 		read.MaxBytes = max(int(partition.PartitionMaxBytes), 1)
 		f.reads = append(f.reads, read)
 		f.responses = append(f.responses, response)
@@ -138,6 +142,7 @@ func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget
 			}
 		}
 		log := f.state.Log(f.reads[index].Log)
+		err = explainLostOffset(log, f.reads[index].From, err)
 		// A consumer from another history must validate its position, and not reset it as out of range.
 		err = cmp.Or(f.server.confirmHistory(f.node, log), err)
 		if err != nil {

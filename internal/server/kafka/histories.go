@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -22,6 +23,18 @@ func (s *Server) confirmHistory(localNode *node.Node, log *catalog.Log) error {
 		return kerr.NotLeaderForPartition
 	}
 	return nil
+}
+
+// explainLostOffset replaces err if it refuses an offset that a forced recovery of log has lost. A consumer that checks
+// for truncation never fetches from one, and any other would skip records after OFFSET_OUT_OF_RANGE.
+func explainLostOffset(log *catalog.Log, offset uint64, err error) error {
+	if convertError(err) != kerr.OffsetOutOfRange.Code || weirv1.ExtractError(err).GetFirstOffset() > offset {
+		return err
+	}
+	if _, isLost := ids.FindLossOffset(log.ListRecoveryPoints(), offset); isLost {
+		return kerr.PolicyViolation
+	}
+	return err
 }
 
 // findEpochOffsets answers a consumer's check for truncation. An epoch is valid up to the lowest offset of any later
