@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Contents struct {
 	FirstOffset uint64
 	// IDs holds the result of IdentifyValue for each record from FirstOffset on.
 	IDs []ID
+	// gaps lists the records that do not follow their predecessor's offset.
+	gaps []gapEnd
 	// Period selects the operations to which the promises apply. Others may have reached another log of the same name.
 	Period Period
 	// Recovery is the forced recovery that precedes Period, or nil.
@@ -67,7 +70,51 @@ func (p Period) containsAcknowledgement(operation *Append) bool {
 	return operation.Outcome == Acknowledged && p.containsCall(operation.StartTime, operation.EndTime)
 }
 
-func (c Contents) getEndOffset() uint64 { return c.FirstOffset + uint64(len(c.IDs)) }
+// gapEnd is the first record after a gap in the offsets.
+type gapEnd struct {
+	index  int
+	offset uint64
+}
+
+// AddRecord appends a record whose offset is at least EndOffset.
+func (c *Contents) AddRecord(offset uint64, id ID) {
+	if offset != c.EndOffset() {
+		c.gaps = append(c.gaps, gapEnd{index: len(c.IDs), offset: offset})
+	}
+	c.IDs = append(c.IDs, id)
+}
+
+// GetOffset returns the offset of IDs[index].
+func (c Contents) GetOffset(index int) uint64 {
+	for _, gap := range slices.Backward(c.gaps) {
+		if gap.index <= index {
+			return gap.offset + uint64(index-gap.index)
+		}
+	}
+	return c.FirstOffset + uint64(index)
+}
+
+// EndOffset returns the offset after the last record.
+func (c Contents) EndOffset() uint64 { return c.GetOffset(len(c.IDs)) }
+
+// CountRecordsBelow returns the number of IDs whose offset is below offset.
+func (c Contents) CountRecordsBelow(offset uint64) int {
+	return sort.Search(len(c.IDs), func(index int) bool { return c.GetOffset(index) >= offset })
+}
+
+// FindID returns the ID of the record at offset, if there is one.
+func (c Contents) FindID(offset uint64) (id ID, isFound bool) {
+	if index := c.CountRecordsBelow(offset); index < len(c.IDs) && c.GetOffset(index) == offset {
+		return c.IDs[index], true
+	}
+	return InvalidID, false
+}
+
+// isEnd reports whether the log can have ended at offset.
+func (c Contents) isEnd(offset uint64) bool {
+	_, isFound := c.FindID(offset - 1)
+	return offset <= c.FirstOffset || isFound
+}
 
 // Verdict is the result of Check.
 type Verdict struct {
@@ -115,7 +162,7 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 			case contents.Period.containsAcknowledgement(operation) && operation.Offset >= contents.FirstOffset:
 				c.AcknowledgedCount++
 				if !isStored {
-					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.getEndOffset())
+					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.EndOffset())
 				}
 			case !isStored && contents.isUnarchived(writer.getID(uint64(number)), operation):
 				c.addViolation(Lost, "%+v is neither in the recovered log nor in an archive", *operation)
@@ -143,7 +190,7 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 	var latestStartTime time.Duration
 	nextNumbers := make([]uint64, len(c.writers))
 	for index, id := range contents.IDs {
-		offset := contents.FirstOffset + uint64(index)
+		offset := contents.GetOffset(index)
 		operation := c.findAppend(id)
 		if operation == nil {
 			c.addViolation(Corrupted, "log=%d offset=%d holds a value that no client sent", log, offset)
@@ -199,8 +246,8 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		}
 	}
 	for _, read := range reads {
-		if read.EndOffset > contents.FirstOffset && read.EndOffset <= contents.getEndOffset() {
-			index := read.EndOffset - contents.FirstOffset - 1
+		if read.EndOffset > contents.FirstOffset && contents.isEnd(read.EndOffset) {
+			index := contents.CountRecordsBelow(read.EndOffset) - 1
 			knownTimes[index] = min(knownTimes[index], read.EndTime)
 		}
 	}
@@ -209,9 +256,9 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 	}
 	for _, read := range reads {
 		c.ReadCount++
-		index := max(read.EndOffset, contents.FirstOffset) - contents.FirstOffset
+		index := contents.CountRecordsBelow(read.EndOffset)
 		switch {
-		case index > uint64(length) || sentTimes[index] > read.EndTime:
+		case !contents.isEnd(read.EndOffset) || sentTimes[index] > read.EndTime:
 			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed",
 				log, read.StartTime, read.EndOffset)
 		case !read.IsTail && knownTimes[index] < read.StartTime:
@@ -219,9 +266,7 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 				log, read.StartTime, read.EndOffset, knownTimes[index])
 		}
 		for _, record := range read.Records {
-			if record.Offset >= contents.FirstOffset &&
-				(record.Offset >= contents.getEndOffset() ||
-					contents.IDs[record.Offset-contents.FirstOffset] != record.ID) {
+			if id, isFound := contents.FindID(record.Offset); record.Offset >= contents.FirstOffset && (!isFound || id != record.ID) {
 				c.addViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold",
 					log, read.StartTime, record)
 			}

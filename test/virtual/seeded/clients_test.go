@@ -51,7 +51,7 @@ func (s *scenario) startClients() (stopClients func()) {
 				s.submitAppend(goClient, writer, log, &calls)
 			}
 		})
-		c := &consumer{scenario: s, client: goClient, log: s.logs[index]}
+		c := &consumer{scenario: s, client: goClient, log: s.logs[index], lastID: history.InvalidID, isTrimmed: map[uint64]bool{}}
 		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
 		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
 		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })

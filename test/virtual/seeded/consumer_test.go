@@ -16,6 +16,10 @@ type consumer struct {
 	log    *logState
 	// nextOffset follows the last record that readNewRecords has received.
 	nextOffset atomic.Uint64
+	// lastID is that record, or history.InvalidID after an error that made readNewRecords start again.
+	lastID history.ID
+	// isTrimmed tells for each first offset whether retention is its cause.
+	isTrimmed map[uint64]bool
 }
 
 func (c *consumer) recordRead(read history.Read, records []client.StoredRecord) {
@@ -40,14 +44,25 @@ func (c *consumer) readNewRecords(ctx context.Context) {
 	if err == nil {
 		c.recordRead(history.Read{StartTime: startTime, EndOffset: page.EndOffset}, page.Records)
 	}
-	if page.FirstOffset > 0 {
-		c.log.trims = append(c.log.trims, trimObservation{
-			startTime: startTime, endTime: c.getTime(), firstOffset: page.FirstOffset, endOffset: page.EndOffset,
-		})
+	trim := trimObservation{startTime: startTime, endTime: c.getTime(), firstOffset: page.FirstOffset, endOffset: page.EndOffset}
+	if page.FirstOffset > 0 && c.isCausedByRetention(ctx, page.FirstOffset) {
+		c.log.trims = append(c.log.trims, trim)
 	}
+	c.recordContinuation(page.Records, err)
 	if !errors.Is(err, client.ErrTimeout) {
 		c.nextOffset.Store(min(page.NextOffset, page.EndOffset))
 	}
+}
+
+// isCausedByRetention reports whether the log is known to have had records below firstOffset.
+func (c *consumer) isCausedByRetention(ctx context.Context, firstOffset uint64) bool {
+	if _, isKnown := c.isTrimmed[firstOffset]; !isKnown {
+		_, err := c.client.Read(ctx, c.log.name, client.AtOffset(0), 1)
+		if refusal, isRefusal := errors.AsType[*client.Error](err); err == nil || (isRefusal && refusal.FirstOffset == firstOffset) {
+			c.isTrimmed[firstOffset] = err != nil
+		}
+	}
+	return c.isTrimmed[firstOffset]
 }
 
 // followLog returns when ctx ends, or the log has been deleted or recovered.

@@ -36,6 +36,8 @@ type logState struct {
 	// One goroutine of the consumer writes lookups, and another trims.
 	lookups []lookup
 	trims   []trimObservation
+	// continuations has the same writer as trims.
+	continuations []continuation
 }
 
 func (s *scenario) drawReplicaCount() uint32 {

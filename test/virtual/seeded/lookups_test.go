@@ -57,7 +57,7 @@ func (s *scenario) checkLookups(log *logState, contents history.Contents) {
 			}
 		}
 		for index, id := range slices.Backward(contents.IDs) {
-			offset := contents.FirstOffset + uint64(index)
+			offset := contents.GetOffset(index)
 			if offset < endOffset && computeRecordKey(id) == call.key && len(expected) < lookupLimit {
 				expected = append(expected, history.Observation{Offset: offset, ID: id})
 			}

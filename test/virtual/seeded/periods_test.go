@@ -28,6 +28,8 @@ type forcedChange struct {
 type endedPeriod struct {
 	history.Contents
 	change *forcedChange
+	// trimmedOffset is the end of the records that retention has removed.
+	trimmedOffset uint64
 }
 
 func (log *logState) getLastPeriod() endedPeriod { return log.periods[len(log.periods)-1] }
@@ -53,9 +55,19 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 		if err != nil {
 			return err
 		}
-		require.LessOrEqual(s.t, contents.FirstOffset, log.maxFirstOffset, "a log without retention was trimmed")
+		if contents.FirstOffset > log.maxFirstOffset {
+			// Only a gap may precede the first record, and a read passes that.
+			_, err := s.drawMember().Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(log.maxFirstOffset), Limit: 1})
+			require.NotEqual(s.t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, weirv1.ExtractError(err).GetCode(),
+				"a log without retention was trimmed: %v", err)
+			if err != nil && weirv1.ExtractError(err).GetFirstOffset() == 0 {
+				return err
+			}
+		}
 		contents.Period = period
-		log.periods = append(log.periods, endedPeriod{Contents: contents, change: log.change})
+		log.periods = append(log.periods, endedPeriod{
+			Contents: contents, change: log.change, trimmedOffset: min(contents.FirstOffset, log.maxFirstOffset),
+		})
 		return nil
 	})
 }
@@ -77,10 +89,13 @@ func (s *scenario) readRecords(ctx context.Context, log *logState) (contents his
 			contents.FirstOffset = page.FirstOffset
 			request.From = new(page.FirstOffset)
 		}
-		for _, record := range page.Records {
-			require.Equal(s.t, *request.From, record.Offset)
-			contents.IDs = append(contents.IDs, s.history.IdentifyValue(record.Value))
-			*request.From++
+		for index, record := range page.Records {
+			if index > 0 || page.RecoveryGeneration == 0 {
+				require.Equal(s.t, *request.From, record.Offset)
+			}
+			require.GreaterOrEqual(s.t, record.Offset, *request.From)
+			contents.AddRecord(record.Offset, s.history.IdentifyValue(record.Value))
+			*request.From = record.Offset + 1
 		}
 		if *request.From >= page.EndOffset {
 			return contents, nil
@@ -102,7 +117,8 @@ func (s *scenario) checkPeriods(log *logState) (acknowledgedCount, readCount int
 		verdict := s.history.Check(map[uint32]history.Contents{log.index: period.Contents})
 		require.Empty(s.t, verdict.Examples, "violations=%v period=%+v", verdict.Counts, period.Period)
 		s.checkLookups(log, period.Contents)
-		s.checkTrims(log, period.Period)
+		s.checkTrims(log, period)
+		s.checkContinuations(log, period)
 		acknowledgedCount += verdict.AcknowledgedCount
 		readCount += verdict.ReadCount
 	}
@@ -114,12 +130,10 @@ func (s *scenario) describeRecovery(log *logState, former history.Contents, peri
 	change := period.change
 	recovery := &history.Recovery{FormerStartTime: former.Period.StartTime, IsArchived: maps.Clone(s.isArchived)}
 	if period.FirstOffset >= former.FirstOffset {
-		endOffset := min(change.keptOffset, former.FirstOffset+uint64(len(former.IDs)))
-		for offset := period.FirstOffset; offset < endOffset; offset++ {
-			recovery.KeptIDs = append(recovery.KeptIDs, former.IDs[offset-former.FirstOffset])
-		}
+		endIndex := former.CountRecordsBelow(change.keptOffset)
+		recovery.KeptIDs = former.IDs[min(former.CountRecordsBelow(period.trimmedOffset), endIndex):endIndex]
 	}
-	trimmedOffset := max(period.FirstOffset, change.trimmedOffset)
+	trimmedOffset := max(period.trimmedOffset, change.trimmedOffset)
 	for id, operation := range log.appends {
 		isErased := operation.Offset >= change.erasedOffset && operation.StartTime < change.erasureTime
 		if isErased || operation.Offset < trimmedOffset {

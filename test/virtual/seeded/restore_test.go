@@ -50,7 +50,7 @@ func (s *scenario) beginErasure() *erasure {
 	e := &erasure{scenario: s}
 	for _, log := range s.logs {
 		require.NoError(s.t, s.endPeriod(log, time.Minute), "read %s", log.name)
-		endOffset := log.getLastPeriod().FirstOffset + uint64(len(log.getLastPeriod().IDs))
+		endOffset := log.getLastPeriod().EndOffset()
 		e.changes = append(e.changes, forcedChange{keptOffset: endOffset, trimmedOffset: log.maxFirstOffset})
 		e.logIDs = append(e.logIDs, s.describeSettledLog(log).Id)
 	}

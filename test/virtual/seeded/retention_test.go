@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/fault/history"
 )
 
 const (
@@ -71,14 +70,21 @@ func (s *scenario) stepClock() {
 }
 
 // checkTrims requires that no read within period missed a record that was within the limit of log.
-func (s *scenario) checkTrims(log *logState, period history.Period) {
+func (s *scenario) checkTrims(log *logState, ended endedPeriod) {
+	period := ended.Period
 	acknowledged := log.listAcknowledged(period)
+	for _, operation := range acknowledged {
+		require.False(s.t, ended.trimmedOffset <= operation.Offset && operation.Offset < ended.FirstOffset,
+			"a log without retention lacks append=%+v", *operation)
+	}
 	for _, trim := range log.trims {
 		if !containsCall(period, trim.startTime, trim.endTime) {
 			continue
 		}
 		if !log.hasAgeLimit() {
-			require.GreaterOrEqual(s.t, (trim.endOffset-trim.firstOffset)*maxRecordBytes, uint64(retentionBytes),
+			laterTrimmedCount := max(min(ended.FirstOffset, trim.endOffset), trim.firstOffset) - trim.firstOffset
+			recordCount := laterTrimmedCount + uint64(ended.CountRecordsBelow(trim.endOffset)-ended.CountRecordsBelow(trim.firstOffset))
+			require.GreaterOrEqual(s.t, recordCount*maxRecordBytes, uint64(retentionBytes),
 				"retention removed records within its size period=%+v read=%+v", period, trim)
 			continue
 		}

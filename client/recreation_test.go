@@ -2,13 +2,12 @@ package client_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
@@ -45,22 +44,98 @@ func pollReader(t *testing.T, reader *client.Reader, timeout time.Duration) ([]c
 	return reader.Next(ctx)
 }
 
-func TestSetCursorChecksTheReaderThatSuppliedItsOffset(t *testing.T) {
+// runWithRecords runs test with a log of three records.
+func runWithRecords(t *testing.T, test func(*testing.T, *testCluster, *client.Client)) {
 	bubble.RunParallel(t, func(t *testing.T) {
-		cluster, c := startCluster(t)
+		cluster := startNodes(t, 3)
+		cluster.CreateLogs(testLog)
 		appendKeyedRecords(t, cluster, 3)
-		openReader(t, c, client.Position{})
-		openReader(t, c, client.Position{}).Close()
-		recreateLog(t, cluster, 5)
-		openReader(t, c, client.Position{})
-		for _, offset := range []uint64{3, 3, 2} {
-			require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", offset), client.ErrNotFound, "offset=%d", offset)
-		}
-		require.NoError(t, c.SetCursor(t.Context(), testLog, "audit", 5))
+		test(t, cluster, connectClient(t, cluster))
+	})
+}
 
-		// The application has been told, and replaces the first reader without closing it.
+// readPage reads up to three records.
+func readPage(t *testing.T, c *client.Client, offset uint64) error {
+	_, err := c.Read(t.Context(), testLog, client.AtOffset(offset), 3)
+	return err
+}
+
+// startConsumer begins as the consumer of docs/client.md does if its cursor "ledger" does not exist.
+func startConsumer(t *testing.T, c *client.Client) (*client.Reader, []client.StoredRecord) {
+	_, err := c.GetCursor(t.Context(), testLog, "ledger")
+	require.ErrorIs(t, err, client.ErrNotFound)
+	reader := c.NewReader(testLog, client.Position{})
+	t.Cleanup(reader.Close)
+	records, err := reader.Next(t.Context())
+	require.NoError(t, err)
+	return reader, records
+}
+
+func TestOffsetWithHoldersInBothLogsIsRefused(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		require.NoError(t, readPage(t, c, 0))
+		recreateLog(t, cluster, 5)
+		require.NoError(t, readPage(t, c, 0))
+		require.ErrorIs(t, readPage(t, c, 3), client.ErrNotFound, "it continues the first page")
+	})
+}
+
+func TestRestartedConsumerStoresAnOffsetThatAnOpenReaderHasReturned(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		reader, formerRecords := startConsumer(t, c)
 		openReader(t, c, client.Position{})
-		require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", 3))
+		require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", formerRecords[1].Offset+1))
+		recreateLog(t, cluster, 5)
+		_, err := reader.Next(t.Context())
+		require.ErrorIs(t, err, client.ErrNotFound)
+		reader.Close()
+		_, records := startConsumer(t, c)
+
+		require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", records[2].Offset+1))
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", formerRecords[2].Offset+1), client.ErrNotFound)
+	})
+}
+
+// Consumers share a client, and make random calls with offsets from any log that has had the name.
+func TestOffsetIsRefusedExactlyIfItsLogWasDeleted(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		type heldOffset struct {
+			offset   uint64
+			logIndex int
+		}
+		random := rand.New(rand.NewPCG(1, 0))
+		var heldOffsets []heldOffset
+		logIndex, refusalCount, successCount := 0, 0, 0
+		for range 1000 {
+			if random.IntN(10) == 0 {
+				recreateLog(t, cluster, 1+random.IntN(5))
+				logIndex++
+			}
+			if len(heldOffsets) == 0 || random.IntN(3) == 0 {
+				page, err := c.Read(t.Context(), testLog, client.AtOffset(0), 1+random.IntN(5))
+				require.NoError(t, err)
+				require.Equal(t, page.FirstOffset, page.Records[0].Offset)
+				heldOffsets = append(heldOffsets, heldOffset{page.NextOffset, logIndex})
+			}
+			held := heldOffsets[max(len(heldOffsets)-1-random.IntN(8), 0)]
+			var err error
+			switch random.IntN(3) {
+			case 0:
+				err = readPage(t, c, held.offset)
+			case 1:
+				err = c.SetCursor(t.Context(), testLog, "ledger", held.offset)
+			default:
+				_, err = c.LookupKeyBefore(t.Context(), testLog, testKey, held.offset, 0)
+			}
+			if held.logIndex == logIndex {
+				require.NoError(t, err, "held=%+v", held)
+				successCount++
+			} else {
+				require.ErrorIs(t, err, client.ErrNotFound, "held=%+v", held)
+				refusalCount++
+			}
+		}
+		require.Greater(t, min(refusalCount, successCount), 200)
 	})
 }
 
@@ -102,7 +177,8 @@ func TestReturnedOffsetDoesNotContinueInRecreatedLog(t *testing.T) {
 					obtainOffset(t, c)
 					recreateLog(t, cluster, 5)
 					require.ErrorIs(t, useOffset(t.Context(), c), client.ErrNotFound)
-					require.NoError(t, useOffset(t.Context(), c), "the deletion is reported once")
+					require.ErrorIs(t, useOffset(t.Context(), c), client.ErrNotFound, "a repeat")
+					require.ErrorIs(t, useOffset(t.Context(), connectClient(t, cluster)), client.ErrNotFound, "another client")
 				})
 			})
 		}
@@ -116,7 +192,7 @@ func TestOtherOffsetsBelongToRecreatedLog(t *testing.T) {
 		_, err := c.Read(t.Context(), testLog, client.Position{}, 0)
 		require.NoError(t, err)
 		recreateLog(t, cluster, 5)
-		page, err := c.Read(t.Context(), testLog, client.AtOffset(4), 0)
+		page, err := c.Read(t.Context(), testLog, client.AtOffset(7), 0)
 		require.NoError(t, err)
 		require.Len(t, page.Records, 1)
 	})
@@ -162,31 +238,8 @@ func TestSetCursorChecksAClosedOrReplacedReader(t *testing.T) {
 				}
 				testCase.removeReader(c, reader)
 				require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 2), client.ErrNotFound)
-				require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", 2), "the deletion is reported once")
+				require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 2), client.ErrNotFound, "a repeat")
 			})
 		})
 	}
-}
-
-// The GetCursorResponse of v0.2.0 has no log_id.
-func TestCursorWithoutLogIDIsNotAttributedToAStaleRoute(t *testing.T) {
-	removeLogID := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		response, err := handler(ctx, request)
-		if cursor, isCursor := response.(*weirv1.GetCursorResponse); isCursor && err == nil {
-			cursor.LogId = 0
-		}
-		return response, err
-	}
-	bubble.RunParallel(t, func(t *testing.T) {
-		cluster := startNodes(t, 1, grpc.ChainUnaryInterceptor(removeLogID))
-		cluster.CreateLogs(testLog)
-		c := connectClient(t, cluster)
-		_, err := c.ListCursors(t.Context(), testLog)
-		require.NoError(t, err)
-		recreateLog(t, cluster, 5)
-		require.NoError(t, connectClient(t, cluster).SetCursor(t.Context(), testLog, "ledger", 2))
-		cursor, err := c.GetCursor(t.Context(), testLog, "ledger")
-		require.NoError(t, err)
-		openReader(t, c, client.AtOffset(cursor.Offset))
-	})
 }
