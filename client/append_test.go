@@ -70,14 +70,14 @@ func TestLogLifecycle(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		cluster := startNodes(t, 3)
 		c := connectClient(t, cluster)
-		for range 2 {
+		for round := range 2 {
 			_, err := c.AppendBatch(t.Context(), testLog, newBatch("absent"))
 			require.ErrorIs(t, err, client.ErrNotFound)
 			cluster.CreateLogs(testLog)
-			require.Zero(t, appendValue(t, c, "created"))
+			require.EqualValues(t, 4*round, appendValue(t, c, "created"))
 			cluster.DeleteLog(testLog)
 			cluster.CreateLogs(testLog)
-			require.Zero(t, appendValue(t, c, "created again"))
+			require.EqualValues(t, 4*round+2, appendValue(t, c, "created again"))
 			cluster.DeleteLog(testLog)
 		}
 	})

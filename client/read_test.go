@@ -110,7 +110,7 @@ func TestReaderDoesNotContinueInRecreatedLog(t *testing.T) {
 		_, err = reader.Next(t.Context())
 		require.ErrorIs(t, err, client.ErrNotFound)
 
-		newReader := c.NewReader(testLog, client.AtOffset(2))
+		newReader := c.NewReader(testLog, client.AtOffset(4)) // The new log begins at offset 2.
 		defer newReader.Close()
 		records, err := newReader.Next(t.Context())
 		require.NoError(t, err)

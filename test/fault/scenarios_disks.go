@@ -337,7 +337,7 @@ func runDeleteAndRecreate(r *Run) {
 	r.CheckError(err, "delete the log")
 	oldLog.IsDeleted = true
 	newLogs := r.CreateNamedLogs(&weirv1.CreateLogsRequest{Names: []string{oldLog.Name}, ReplicaCount: 3})
-	// The new log grows past the reader's offset, so that a reader that ignored the log's ID would continue.
+	// The new log grows as long as the old one, so that a reader could continue if offsets were used again.
 	r.StartMainLoad(newLogs).WaitForAcknowledgements(len(contents.IDs))
 	r.Restart(c)
 	r.WaitUntil(CallTimeout, "C discards the old log", func() error {

@@ -81,7 +81,7 @@ func (r *Run) CheckHistory(logs []*Log, expectation string) {
 
 func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Contents, err error) {
 	for {
-		nextOffset := contents.FirstOffset + uint64(len(contents.IDs))
+		nextOffset := contents.EndOffset()
 		page, err := r.Client.Read(ctx, log.Name, client.AtOffset(nextOffset), 10_000)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && log.HasRetention && refusal.FirstOffset > nextOffset {
 			contents = history.Contents{FirstOffset: refusal.FirstOffset}
@@ -90,12 +90,16 @@ func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Cont
 		if err != nil {
 			return contents, fmt.Errorf("offset=%d: %w", nextOffset, err)
 		}
+		// A recreated name and a forced recovery skip offsets.
+		if len(page.Records) > 0 && (nextOffset == 0 || page.RecoveryGeneration != 0) {
+			nextOffset = max(nextOffset, page.Records[0].Offset)
+		}
 		for _, record := range page.Records {
 			if record.Offset != nextOffset {
 				return contents, fmt.Errorf("P2: the read returned offset=%d, expectedOffset=%d",
 					record.Offset, nextOffset)
 			}
-			contents.IDs = append(contents.IDs, r.History.IdentifyValue(record.Value))
+			contents.AddRecord(record.Offset, r.History.IdentifyValue(record.Value))
 			nextOffset++
 		}
 		if nextOffset >= page.EndOffset {
