@@ -90,11 +90,11 @@ func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Cont
 		if err != nil {
 			return contents, fmt.Errorf("offset=%d: %w", nextOffset, err)
 		}
-		// A recreated name and a forced recovery skip offsets.
-		if len(page.Records) > 0 && (nextOffset == 0 || page.RecoveryGeneration != 0) {
-			nextOffset = max(nextOffset, page.Records[0].Offset)
-		}
 		for _, record := range page.Records {
+			// A recreated name and a forced recovery skip offsets.
+			if nextOffset == 0 || page.RecoveryGeneration != 0 {
+				nextOffset = max(nextOffset, record.Offset)
+			}
 			if record.Offset != nextOffset {
 				return contents, fmt.Errorf("P2: the read returned offset=%d, expectedOffset=%d",
 					record.Offset, nextOffset)

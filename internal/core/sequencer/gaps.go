@@ -10,15 +10,14 @@ func (gaps Gaps) IsInside(offset uint64) bool {
 	return slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Start < offset && offset < gap.End })
 }
 
-// FindRun returns the offset at which a read from offset continues, and the start of the next gap or else endOffset.
-func (gaps Gaps) FindRun(offset, endOffset uint64) (start, end uint64) {
+// Skip returns the offset at which a read from offset continues.
+func (gaps Gaps) Skip(offset uint64) uint64 {
 	for _, gap := range gaps {
-		if offset < gap.Start {
-			return offset, min(gap.Start, endOffset)
+		if gap.Start <= offset && offset < gap.End {
+			return gap.End
 		}
-		offset = max(offset, gap.End)
 	}
-	return offset, endOffset
+	return offset
 }
 
 // CountRecords returns the number of offsets in [start, end) that are in no gap.

@@ -25,7 +25,7 @@ const (
 	maxReadBytes       = 4 << 20
 )
 
-// ReadRequest selects consecutive records of one log. A read ends at a gap in the offsets, and the next one passes it.
+// ReadRequest selects consecutive records of one log. It passes a gap in the offsets, but cannot start inside one.
 type ReadRequest struct {
 	Log ids.LogID
 	// From is the first offset, and FromTime the lowest timestamp in Unix nanoseconds. With neither, the read
@@ -128,7 +128,7 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 				return err
 			}
 		}
-		from, _ = view.Gaps.FindRun(from, view.NextOffset)
+		from = view.Gaps.Skip(from)
 		result = ReadResult{
 			NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset,
 		}
@@ -152,7 +152,7 @@ func (reader *Reader) checkStart(view *shard.LogView, from uint64) error {
 	if isInsideGap {
 		return newOutOfRangeError("belongs to another history of the log", from, view.Position)
 	}
-	if start, _ := view.Gaps.FindRun(from, view.NextOffset); start < view.FirstOffset {
+	if view.Gaps.Skip(from) < view.FirstOffset {
 		return newOutOfRangeError("was removed by retention", from, view.Position)
 	}
 	return nil
@@ -182,11 +182,10 @@ func (reader *Reader) collectRecords(
 	ctx context.Context, view *shard.LogView, request *ReadRequest, result *ReadResult,
 ) error {
 	sizeBytes := 0
-	var storedEnd uint64
-	result.NextOffset, storedEnd = view.Gaps.FindRun(result.NextOffset, view.AppliedOffset)
-	if result.NextOffset < storedEnd {
+	result.NextOffset = view.Gaps.Skip(result.NextOffset)
+	if result.NextOffset < view.AppliedOffset {
 		if err := reader.readDisk(ctx, request.MaxBytes, func() (err error) {
-			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, storedEnd,
+			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset,
 				request.Limit, request.MaxBytes)
 			return err
 		}); err != nil {
@@ -203,7 +202,7 @@ func (reader *Reader) collectRecords(
 		}
 	}
 	return reader.scanTail(ctx, view, func(stored record.Stored) bool {
-		if stored.Offset != result.NextOffset {
+		if stored.Offset != view.Gaps.Skip(result.NextOffset) {
 			return stored.Offset < result.NextOffset
 		}
 		sizeBytes += stored.EncodedSize()
@@ -211,7 +210,7 @@ func (reader *Reader) collectRecords(
 			return false
 		}
 		result.Records = append(result.Records, stored)
-		result.NextOffset++
+		result.NextOffset = stored.Offset + 1
 		return true
 	})
 }

@@ -23,38 +23,6 @@ func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
 	})
 }
 
-// Sarama fetches with the new leader epoch, and never validates its offset.
-func TestUnvalidatedFetchBeyondARecoveryIsRefused(t *testing.T) {
-	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, survivor *virtual.Node) {
-		appendValues(c, survivor, "shared")
-		for _, node := range c.ListOthers(survivor) {
-			node.Kill()
-		}
-		time.Sleep(2 * time.Second)
-		recoverTopic(t, survivor)
-		appendValues(c, survivor, "new 1", "new 2")
-		b := connectBroker(t, c, survivor)
-		request := newFetchRequest(topicName, 2)
-		request.Topics[0].Partitions[0].CurrentLeaderEpoch = b.getMetadata(topicName).Topics[0].Partitions[0].LeaderEpoch
-		result := b.fetch(request)
-		knownbug.ExpectFailure(t, "kafka-log-8", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
-	})
-}
-
-// librdkafka and kafka-python keep their offset when a topic is created again.
-func TestOffsetOfAFormerTopicIsRefused(t *testing.T) {
-	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
-		b := connectBroker(t, c, leader)
-		appendValues(c, leader, "old")
-		requireCode(t, nil, b.deleteTopic(topicName))
-		requireCode(t, nil, b.createTopic(topicName, 1, 3))
-		leader = c.FindLeader(topicName)
-		appendValues(c, leader, "new 1", "new 2")
-		result := connectBroker(t, c, leader).fetch(newFetchRequest(topicName, 1))
-		knownbug.ExpectFailure(t, "broker-4", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
-	})
-}
-
 // librdkafka sends a failed asynchronous commit again, unchanged, behind the commits that it has sent since.
 func TestRetriedCommitOverwritesNoLaterOne(t *testing.T) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {

@@ -89,8 +89,8 @@ func (s *scenario) readRecords(ctx context.Context, log *logState) (contents his
 			contents.FirstOffset = page.FirstOffset
 			request.From = new(page.FirstOffset)
 		}
-		for index, record := range page.Records {
-			if index > 0 || page.RecoveryGeneration == 0 {
+		for _, record := range page.Records {
+			if page.RecoveryGeneration == 0 {
 				require.Equal(s.t, *request.From, record.Offset)
 			}
 			require.GreaterOrEqual(s.t, record.Offset, *request.From)

@@ -1,0 +1,189 @@
+package fencing
+
+// These tests continue from plain offsets, which name neither a log nor a recovery generation.
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func (f fixture) readPage(node *virtual.Node, from uint64) *weirv1.ReadResponse {
+	f.t.Helper()
+	page, err := node.Logs.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: testLog, From: &from})
+	require.NoError(f.t, err)
+	return page
+}
+
+// requireRefusal passes offset to node in a read, a tail and a cursor update. It returns the read's error.
+func (f fixture) requireRefusal(node *virtual.Node, offset uint64, expected weirv1.ErrorCode) *weirv1.Error {
+	f.t.Helper()
+	ctx := f.newContext(callTimeout)
+	_, readErr := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: testLog, From: &offset})
+	requireErrorCode(f.t, expected, readErr)
+	stream, err := node.Logs.Tail(ctx, &weirv1.TailRequest{Log: testLog, From: &offset})
+	require.NoError(f.t, err)
+	_, tailErr := stream.Recv()
+	_, cursorErr := node.Logs.SetCursor(ctx, &weirv1.SetCursorRequest{Log: testLog, Name: "ledger", Offset: offset})
+	for _, err := range []error{tailErr, cursorErr} {
+		requireErrorCode(f.t, expected, err)
+		require.Equal(f.t, weirv1.ExtractError(readErr).RecoveryGeneration, weirv1.ExtractError(err).RecoveryGeneration)
+	}
+	return weirv1.ExtractError(readErr)
+}
+
+// requireSuccessor creates testLog again through node, and returns its first offset, which must be above formerEnd.
+func (f fixture) requireSuccessor(node *virtual.Node, formerEnd uint64) uint64 {
+	f.t.Helper()
+	f.createLog(node, testLog, 1)
+	f.requireRefusal(node, formerEnd, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
+	stream, err := node.Logs.Tail(f.newContext(callTimeout), &weirv1.TailRequest{Log: testLog, From: new(uint64(0))})
+	require.NoError(f.t, err)
+	_, err = stream.Recv()
+	require.NoError(f.t, err)
+	f.appendValues(node, testLog, "new 1", "new 2")
+
+	page := f.readPage(node, 0)
+	require.Equal(f.t, []string{"new 1", "new 2"}, listValues(page.Records))
+	require.Greater(f.t, page.FirstOffset, formerEnd)
+	require.Equal(f.t, page.FirstOffset, f.requireRefusal(node, formerEnd, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND).FirstOffset)
+	var tailed *weirv1.TailResponse
+	for len(tailed.GetRecords()) == 0 {
+		tailed, err = stream.Recv()
+		require.NoError(f.t, err)
+	}
+	require.Equal(f.t, page.FirstOffset, tailed.Records[0].Offset)
+	return page.FirstOffset
+}
+
+func (f fixture) removeLog(node *virtual.Node, isForced bool) {
+	f.t.Helper()
+	_, err := node.Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: testLog, Force: isForced})
+	require.NoError(f.t, err)
+}
+
+func TestRecreatedNameContinuesAfterTheDeletedLog(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.removeLog(f.Nodes[0], false)
+		require.EqualValues(t, 2, f.requireSuccessor(f.Nodes[0], 1))
+		time.Sleep(checkpointTime)
+		for _, node := range f.Nodes {
+			node.Kill()
+			node.Start()
+		}
+		f.WaitUntilHealthy()
+		for _, node := range f.Nodes {
+			require.Equal(t, []string{"new 1", "new 2"}, listValues(f.readPage(node, 0).Records))
+			f.requireRefusal(node, 1, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
+		}
+		_, err := f.NewClient("consumer").LookupKeyBefore(t.Context(), testLog, []byte("key"), 1, 0)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		response, err := f.NewHTTPClient("consumer").Get(
+			fmt.Sprintf("http://%s/v1/logs/%s/records?from=1", f.Nodes[0].Settings.HTTPAddress, testLog))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusNotFound, response.StatusCode)
+
+		f.removeLog(f.Nodes[0], true)
+		require.EqualValues(t, 5, f.requireSuccessor(f.Nodes[0], 4), "a forced deletion finds the end if it can")
+	})
+}
+
+func TestDeletionUnderLoadLeavesNoOffsetToItsSuccessor(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			runFixture(t, virtual.Options{Seed: seed + 1}, func(t *testing.T, f fixture) {
+				publisher := f.NewClient("publisher")
+				endOffsets := make([]uint64, 8)
+				var appends sync.WaitGroup
+				for index := range endOffsets {
+					appends.Go(func() {
+						for {
+							result, err := publisher.Append(t.Context(), testLog, make([]client.Record, 100)...)
+							if err != nil {
+								return
+							}
+							endOffsets[index] = result.Offset + 100
+						}
+					})
+				}
+				time.Sleep(50 * time.Millisecond)
+				f.removeLog(f.Nodes[seed%3], false)
+				appends.Wait()
+				require.Less(t, f.requireSuccessor(f.Nodes[0], slices.Max(endOffsets)), uint64(1e9))
+			})
+		})
+	}
+}
+
+func TestForcedDeletionSkipsTheOffsetsOfAnAbsentMajority(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		replicas[0].Kill()
+		f.appendValues(replicas[1], testLog, "lost 1", "lost 2")
+		replicas[1].Kill()
+		replicas[2].Kill()
+		replicas[0].Start()
+		time.Sleep(5 * time.Second)
+		f.removeLog(replicas[0], true)
+		f.requireSuccessor(replicas[0], 3)
+	})
+}
+
+func TestRecoveredCatalogSkipsTheOffsetsOfALogThatItNeverKnew(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.removeLog(f.Nodes[0], false)
+		f.Nodes[0].Stop()
+		f.createLog(f.Nodes[1], testLog, 1)
+		f.appendValues(f.Nodes[1], testLog, "lost 1", "lost 2")
+		formerEnd := f.readPage(f.Nodes[1], 0).EndOffset
+		f.Nodes[1].Kill()
+		f.Nodes[2].Kill()
+		f.Nodes[0].Start()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.tryRecovery(f.Nodes[0], catalogLog))
+		f.requireSuccessor(f.Nodes[0], formerEnd)
+	})
+}
+
+func TestRecoveredLogSkipsTheOffsetsOfItsLostRecords(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		survivor := f.Nodes[0]
+		f.Isolate(survivor)
+		f.appendValues(f.Nodes[1], testLog, "lost 1", "lost 2")
+		f.isolateAndRecover(survivor, catalogLog, testLog)
+		require.EqualValues(t, 1, f.requireRefusal(survivor, 3, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE).RecoveryOffset)
+		f.appendValues(survivor, testLog, "new 1", "new 2", "new 3")
+		_, err := survivor.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: "audit", Offset: 1})
+		require.NoError(t, err)
+		checkLog := func() {
+			for _, offset := range []uint64{2, 3} {
+				refusal := f.requireRefusal(survivor, offset, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE)
+				require.EqualValues(t, 1, refusal.RecoveryOffset)
+			}
+			require.Equal(t, []string{"shared", "new 1", "new 2", "new 3"}, listValues(f.readPage(survivor, 0).Records))
+			require.Equal(t, []string{"new 1", "new 2", "new 3"}, listValues(f.readPage(survivor, 1).Records))
+			cursor, err := survivor.Logs.GetCursor(t.Context(), &weirv1.GetCursorRequest{Log: testLog, Name: "audit"})
+			require.NoError(t, err)
+			require.EqualValues(t, 3, cursor.Cursor.LagRecords)
+		}
+		checkLog()
+		f.healPartition()
+		time.Sleep(checkpointTime)
+		f.deleteArchives()
+		checkLog()
+
+		formerEnd := f.readPage(survivor, 0).EndOffset
+		f.removeLog(survivor, false)
+		require.Equal(t, formerEnd+1, f.requireSuccessor(survivor, formerEnd))
+	})
+}
