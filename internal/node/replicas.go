@@ -41,6 +41,7 @@ func (n *Node) convertSettings(settings catalog.ReplicaSettings) replica.Setting
 		Revision:       settings.Revision,
 		SegmentBytes:   n.config.SegmentBytes,
 		IsFromVersion3: settings.IsFromVersion3,
+		MinOffset:      settings.MinOffset,
 	}
 }
 
