@@ -26,15 +26,19 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
 	result, err := updateCursor(ctx, c, log, cachedToken, func(
-		ctx context.Context, service weirv1.LogServiceClient, token *uint64, producer *weirv1.Producer,
+		ctx context.Context, selected target, token *uint64, producer *weirv1.Producer,
 	) (*weirv1.SetCursorResponse, error) {
 		request.FencingToken = token
 		request.Producer = producer
-		return service.SetCursor(ctx, request)
+		request.LogId = selected.logID
+		request.RecoveryGeneration = logRoute.getReadGeneration(selected.logID)
+		response, err := selected.session.service.SetCursor(ctx, request)
+		return response, checkRoute(logRoute, selected, 0, err)
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
 	}
+	logRoute.recordRecoveryError(err)
 	return err
 }
 
@@ -43,6 +47,9 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.GetCursorResponse, error) {
 		return selected.session.service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
+	if err == nil {
+		c.getProducer(log).route.recordGeneration(response.LogId, response.Cursor.GetRecoveryGeneration())
+	}
 	return convertCursor(response.GetCursor()), err
 }
 
@@ -62,9 +69,9 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 func (c *Client) DeleteCursor(ctx context.Context, log, name string) error {
 	c.getProducer(log).route.fencingTokens.Delete(name)
 	_, err := updateCursor(ctx, c, log, 0, func(
-		ctx context.Context, service weirv1.LogServiceClient, token *uint64, producer *weirv1.Producer,
+		ctx context.Context, selected target, token *uint64, producer *weirv1.Producer,
 	) (*weirv1.DeleteCursorResponse, error) {
-		return service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{
+		return selected.session.service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{
 			Log: log, Name: name, FencingToken: token, Producer: producer,
 		})
 	})

@@ -51,7 +51,7 @@ func (p *cursorProducers) release(producer cursorProducer) {
 
 // updateCursor calls send until the update is decided. cachedToken is the first fencing token to try, or 0.
 func updateCursor[Response any](ctx context.Context, c *Client, log string, cachedToken uint64,
-	send func(context.Context, weirv1.LogServiceClient, *uint64, *weirv1.Producer) (Response, error),
+	send func(context.Context, target, *uint64, *weirv1.Producer) (Response, error),
 ) (Response, error) {
 	producers := &c.getProducer(log).route.cursorProducers
 	producer := producers.acquire()
@@ -62,7 +62,7 @@ func updateCursor[Response any](ctx context.Context, c *Client, log string, cach
 	mayHaveEffect := false
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (Response, error) {
 		return weirv1.SendCursorUpdate(cachedToken, func(token *uint64) (Response, error) {
-			response, err := send(ctx, selected.session.service, token, &weirv1.Producer{
+			response, err := send(ctx, selected, token, &weirv1.Producer{
 				Id: producer.id, Epoch: producer.epoch, Sequence: weirv1.FirstSequence, BeginIndex: producer.beginIndex,
 			})
 			switch failure := weirv1.ExtractError(err); failure.GetCode() {

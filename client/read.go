@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -61,16 +62,19 @@ type Page struct {
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
 	request := &weirv1.ReadRequest{
 		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
-		RecoveryGeneration: start.generation,
 	}
+	logRoute := &c.getProducer(log).route
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
 		request.LogId = selected.logID
+		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getReadGeneration(selected.logID))
 		response, err := selected.session.service.Read(ctx, request)
-		return response, checkRoute(&c.getProducer(log).route, selected, 0, err)
+		return response, checkRoute(logRoute, selected, 0, err)
 	})
 	if err != nil {
+		logRoute.recordRecoveryError(err)
 		return Page{}, err
 	}
+	logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	return Page{
 		Records:     convertRecords(response.Records),
 		NextOffset:  response.NextOffset,

@@ -66,6 +66,7 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	for r.lifetime.Err() == nil {
 		responses, err := r.receiveResponses(ctx)
 		if err != nil && r.lifetime.Err() == nil {
+			r.route.recordRecoveryError(err)
 			return nil, err
 		}
 		if err == nil {

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/saltmarsh/weir/internal/ids"
+import (
+	"errors"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
 
 // selectGeneration returns reported, unless it comes from a node that knows fewer recoveries than known stands for.
 func selectGeneration(known, reported uint32) uint32 {
@@ -8,4 +12,48 @@ func selectGeneration(known, reported uint32) uint32 {
 		return known
 	}
 	return reported
+}
+
+// readHistory is the recovery generation in which the application has begun to read one log, or of which an error has
+// told it. Calls with a plain offset send it. A replica that the recovery has dropped then refuses them, and the client
+// learns once of a recovery that could not skip every lost offset.
+type readHistory struct {
+	logID      uint64
+	generation uint32
+}
+
+// getReadGeneration returns nil if the application has not read the log logID.
+func (r *route) getReadGeneration(logID uint64) *uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readHistory.logID != logID {
+		return nil
+	}
+	return new(r.readHistory.generation)
+}
+
+// recordGeneration records the generation of a response.
+func (r *route) recordGeneration(logID uint64, generation uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readHistory.logID != logID {
+		r.readHistory = readHistory{logID: logID, generation: generation}
+	}
+	if r.logID == logID {
+		r.recoveryGeneration = selectGeneration(r.recoveryGeneration, generation)
+	}
+}
+
+// recordRecoveryError advances r.readHistory if err tells the application of a recovery.
+func (r *route) recordRecoveryError(err error) {
+	failure, isFailure := errors.AsType[*Error](err)
+	if !isFailure || failure.RecoveryGeneration == 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readHistory.generation = selectGeneration(r.readHistory.generation, failure.RecoveryGeneration)
+	if r.logID == r.readHistory.logID {
+		r.recoveryGeneration = selectGeneration(r.recoveryGeneration, failure.RecoveryGeneration)
+	}
 }

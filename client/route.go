@@ -34,6 +34,7 @@ type route struct {
 	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
 	recoveryGeneration uint32
+	readHistory        readHistory
 	// nextReplica is the index in replicas of the next node to try without a hint.
 	nextReplica int
 	refreshing  bool

@@ -56,10 +56,10 @@ func (r *Reader) waitForStream(ctx context.Context) (tailResponses, error) {
 
 func (r *Reader) startOpening() *streamOpening {
 	request := &weirv1.TailRequest{Log: r.route.log, From: r.start.offset, FromTimeUnixNanos: r.start.unixNanos}
-	request.RecoveryGeneration = r.start.generation
+	generation := r.start.generation
 	var pinnedLogID uint64
 	if position := r.position; position != nil {
-		pinnedLogID, request.RecoveryGeneration = position.logID, position.generation
+		pinnedLogID, generation = position.logID, position.generation
 		if position.nextOffset != nil {
 			request.From, request.FromTimeUnixNanos = position.nextOffset, nil
 		}
@@ -72,6 +72,7 @@ func (r *Reader) startOpening() *streamOpening {
 		defer close(opening.done)
 		opening.err = r.client.callLeader(r.lifetime, request.Log, &opening.lastFailure, func(selected target) (err error) {
 			request.LogId = cmp.Or(pinnedLogID, selected.logID)
+			request.RecoveryGeneration = cmp.Or(generation, r.route.getReadGeneration(request.LogId))
 			opening.stream, err = openTailStream(r.lifetime, selected.session, request)
 			if err == nil {
 				opening.responses, err = opening.stream.takeResponses(r.lifetime)
@@ -93,6 +94,7 @@ func (r *Reader) finishOpening() (tailResponses, error) {
 	}
 	if opening.err == nil {
 		r.stream = opening.stream
+		r.route.recordGeneration(request.LogId, opening.responses.generation)
 	}
 	return opening.responses, opening.err
 }

@@ -121,11 +121,11 @@ func TestLogWaitsForAnOperatorIfEveryCopyOfAnAppendMayBeLost(t *testing.T) {
 					_, err := c.Admin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: log, Confirm: true})
 					require.NoError(t, err)
 				}
-				appendAtOffset(t, c, "after the recovery", 1)
+				offset := appendAfterRecovery(t, c, "after the recovery", 1)
 				c.WaitUntil("the replicas are equal", c.CompareReplicas)
 				time.Sleep(time.Minute)
 				restartNodes(c.Nodes)
-				appendAtOffset(t, c, "after another restart", 2)
+				appendAtOffset(t, c, "after another restart", offset+1)
 			})
 		})
 	}
@@ -174,7 +174,7 @@ func TestClientsLearnThatASingleNodeWasRestoredFromAnOlderCopy(t *testing.T) {
 		_, err = c.Admin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "_catalog", Confirm: true})
 		require.NoError(t, err)
 		c.WaitUntilHealthy()
-		appendAtOffset(t, c, "replacement", 1)
+		appendAfterRecovery(t, c, "replacement", 1)
 		c.CreateLogs(1, "new")
 
 		position := client.AtOffsetInGeneration(page.NextOffset, page.RecoveryGeneration)

@@ -31,6 +31,19 @@ func appendAtOffset(t *testing.T, c *Cluster, value string, expectedOffset uint6
 	require.Equal(t, expectedOffset, result.Offset)
 }
 
+// appendAfterRecovery waits until testLog takes an append at its end, which must be expectedEnd. It returns the offset.
+func appendAfterRecovery(t *testing.T, c *Cluster, value string, expectedEnd uint64) uint64 {
+	t.Helper()
+	batch := client.Batch{IdempotencyKey: value, Records: []client.Record{{Value: []byte(value)}}, ExpectedOffset: &expectedEnd}
+	var result client.AppendResult
+	c.WaitUntil("an append succeeds", func(ctx context.Context) (err error) {
+		result, err = c.Client.AppendBatch(ctx, testLog, batch)
+		return err
+	})
+	require.Greater(t, result.Offset, expectedEnd+1, "the offset of a lost record")
+	return result.Offset
+}
+
 // startLogWithLaggingNode returns the nodes of a log with one record. lagging is not running.
 func startLogWithLaggingNode(t *testing.T, c *Cluster) (leader, follower, lagging *Node) {
 	c.CreateLogs(3, testLog)
@@ -167,6 +180,6 @@ func TestLogThatWaitsNamesTheNodeAndCanBeRecovered(t *testing.T) {
 
 		_, err = lagging.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog, Confirm: true})
 		require.NoError(t, err)
-		appendAtOffset(t, c, "after the recovery", 1)
+		appendAfterRecovery(t, c, "after the recovery", 1)
 	})
 }

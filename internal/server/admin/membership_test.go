@@ -344,6 +344,7 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 				require.Zero(t, holder.member.Node().ReplicaStatuses(log)[0].Backlog.Entries)
 			})
 			formerIndex := holder.member.Node().ReplicaStatuses(log)[0].CommitIndex
+			formerEnd := holder.member.Node().ReplicaStatuses(log)[0].NextOffset
 			holder.loseWAL()
 
 			for _, isConfirmed := range []bool{false, true} {
@@ -352,7 +353,7 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 				})
 				require.NoError(t, err)
 				require.Equal(t, leader, response.Node)
-				require.EqualValues(t, len(values), response.NextOffset)
+				require.Equal(t, formerEnd, response.NextOffset)
 				require.Equal(t, isConfirmed, response.Recovered)
 			}
 			c.appendValues("payments", values...) // The idempotency keys are kept.

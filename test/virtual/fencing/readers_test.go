@@ -30,7 +30,8 @@ func requireRecoveryError(t *testing.T, err error) {
 	require.EqualValues(t, 1, failure.RecoveryOffset)
 }
 
-func (f fixture) requireNextValues(reader *client.Reader, expected ...string) {
+// requireNextValues returns the offset after the last of the records.
+func (f fixture) requireNextValues(reader *client.Reader, expected ...string) (nextOffset uint64) {
 	f.t.Helper()
 	var actual []string
 	for len(actual) < len(expected) {
@@ -38,9 +39,11 @@ func (f fixture) requireNextValues(reader *client.Reader, expected ...string) {
 		require.NoError(f.t, err)
 		for _, record := range records {
 			actual = append(actual, string(record.Value))
+			nextOffset = record.Offset + 1
 		}
 	}
 	require.Equal(f.t, expected, actual)
+	return nextOffset
 }
 
 func TestConsumersOfTheFormerHistoryLearnOfTheRecoveryAfterTheLogHasGrown(t *testing.T) {
@@ -80,8 +83,8 @@ func TestConsumersOfTheFormerHistoryLearnOfTheRecoveryAfterTheLogHasGrown(t *tes
 		require.NoError(t, err)
 		resumed := tailing.NewReader(testLog, client.AtOffsetInGeneration(1, 0))
 		defer resumed.Close()
-		f.requireNextValues(resumed, "new 1", "new 2", "new 3", "new 4")
-		require.NoError(t, tailing.SetCursor(ctx, testLog, "billing", 5))
+		nextOffset := f.requireNextValues(resumed, "new 1", "new 2", "new 3", "new 4")
+		require.NoError(t, tailing.SetCursor(ctx, testLog, "billing", nextOffset))
 	})
 }
 
@@ -108,20 +111,22 @@ func TestReaderLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		consumers := map[string]*client.Client{}
+		nextOffsets := map[string]uint64{}
 		for _, node := range f.Nodes[:2] {
 			f.isolateAndRecover(node, catalogLog, testLog)
 			f.appendValues(node, testLog, node.Name)
 			f.restrictHost("consumer-"+node.Name, node)
 			consumers[node.Name] = f.NewClient("consumer-" + node.Name)
-			_, err := consumers[node.Name].Read(f.newContext(3*callTimeout), testLog, client.Position{}, 0)
+			page, err := consumers[node.Name].Read(f.newContext(3*callTimeout), testLog, client.Position{}, 0)
 			require.NoError(t, err)
+			nextOffsets[node.Name] = page.NextOffset
 		}
 		f.healPartition()
 		f.appendValues(f.Nodes[2], testLog, "after")
 		values, err := f.readValues(f.Nodes[2], testLog)
 		require.NoError(t, err)
 		for name, consumer := range consumers {
-			_, err := consumer.Read(f.newContext(3*callTimeout), testLog, client.AtOffset(2), 0)
+			_, err := consumer.Read(f.newContext(3*callTimeout), testLog, client.AtOffset(nextOffsets[name]), 0)
 			if name == values[1] {
 				require.NoError(t, err)
 			} else {
@@ -147,8 +152,8 @@ func TestSecondReaderDoesNotHideTheRecoveryFromSetCursor(t *testing.T) {
 
 		audit := consumer.NewReader(testLog, client.Position{})
 		defer audit.Close()
-		f.requireNextValues(audit, "shared", "new 1", "new 2", "new 3")
+		nextOffset := f.requireNextValues(audit, "shared", "new 1", "new 2", "new 3")
 		requireRecoveryError(t, consumer.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))
-		require.NoError(t, consumer.SetCursor(f.newContext(3*callTimeout), testLog, "audit", 4))
+		require.NoError(t, consumer.SetCursor(f.newContext(3*callTimeout), testLog, "audit", nextOffset))
 	})
 }

@@ -61,7 +61,7 @@ func TestRecoveryOfALongerCopyReportsTheOffsetsThatAnEarlierRecoveryReused(t *te
 		time.Sleep(checkpointTime)
 		// A copy that follows the recovery has its records.
 		f.restoreNodes(f.backUpNodes(backupSet{}, holder), holder)
-		f.requireRecoveryOffset(holder, request, 2)
+		f.requireRecoveryOffset(holder, request, page.NextOffset)
 
 		f.restoreNodes(longer, holder)
 		f.requireRecoveryOffset(holder, request, 1)

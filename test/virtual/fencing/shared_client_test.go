@@ -45,13 +45,11 @@ func TestEveryCursorLearnsOfTheRecovery(t *testing.T) {
 				ctx := f.newContext(3 * callTimeout)
 				audit := f.openReaderOfValues(shared, "shared", "new 1", "new 2", "new 3")
 				audit.Close()
-				requireRecoveryError(t, shared.SetCursor(ctx, testLog, "audit", 3))
-				f.openReaderOfValues(shared, "shared", "new 1", "new 2", "new 3")
-				require.NoError(t, shared.SetCursor(ctx, testLog, "audit", 2))
-
-				requireRecoveryError(t, shared.SetCursor(ctx, testLog, "billing", 2))
-				f.openReaderOfValues(shared, "shared", "new 1", "new 2", "new 3")
-				require.NoError(t, shared.SetCursor(ctx, testLog, "billing", 2))
+				newOffset := f.readPage(f.Nodes[0], 1).Records[0].Offset + 1
+				for _, cursor := range []string{"audit", "billing"} {
+					require.NoError(t, shared.SetCursor(ctx, testLog, cursor, newOffset))
+					requireRecoveryError(t, shared.SetCursor(ctx, testLog, cursor, 2))
+				}
 			})
 		})
 	}
@@ -68,12 +66,13 @@ func TestEveryHolderOfAnOffsetLearnsOfTheRecovery(t *testing.T) {
 			require.NoError(t, readRecord(shared, 1))
 			require.NoError(t, readRecord(shared, 1))
 		})
+		newOffset := f.readPage(f.Nodes[0], 1).Records[0].Offset + 1
 		for range 2 {
 			requireRecoveryError(t, readRecord(shared, 2))
 			require.NoError(t, readRecord(shared, 1))
-			require.NoError(t, readRecord(shared, 2))
+			require.NoError(t, readRecord(shared, newOffset))
 		}
-		require.NoError(t, shared.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))
+		require.NoError(t, shared.SetCursor(f.newContext(3*callTimeout), testLog, "billing", newOffset))
 	})
 }
 
@@ -85,10 +84,12 @@ func TestPageEndFromAfterARecoveryIsNotRefused(t *testing.T) {
 			require.NoError(t, err)
 		})
 		ctx := f.newContext(3 * callTimeout)
-		for _, offset := range []uint64{1, 3} {
+		offset := uint64(1)
+		for range 2 {
 			page, err := shared.Read(ctx, testLog, client.AtOffset(offset), 2)
 			require.NoError(t, err)
 			require.NoError(t, shared.SetCursor(ctx, testLog, "billing", page.NextOffset))
+			offset = page.NextOffset
 		}
 		_, err := shared.Read(ctx, testLog, client.AtOffset(2), 0) // No page ended here.
 		requireRecoveryError(t, err)

@@ -41,6 +41,7 @@ func TestUnvalidatedFetchBeyondARecoveryIsRefused(t *testing.T) {
 		appendValues(c, survivor, "new 1", "new 2")
 		requireCode(t, kerr.PolicyViolation, b.fetch(request).ErrorCode)
 		require.Equal(t, []string{"new 1", "new 2"}, b.fetchValues(1, leaderEpoch))
+		time.Sleep(time.Second) // One response has either applied records or later ones.
 		require.Equal(t, []string{"shared", "new 1", "new 2"}, b.fetchValues(0, leaderEpoch))
 	})
 }

@@ -81,7 +81,7 @@ func TestConsumerOfALostHistorySeesTheTruncationAfterTheLogHasGrown(t *testing.T
 		committer := c.NewKafkaClient("consumer")
 		requireCode(t, kerr.OffsetOutOfRange, commitOffset(t, committer, 2, records[1].LeaderEpoch))
 		requireCode(t, nil, commitOffset(t, committer, 1, records[0].LeaderEpoch))
-		requireCode(t, nil, commitOffset(t, committer, 2, records[2].LeaderEpoch))
+		requireCode(t, nil, commitOffset(t, committer, records[2].Offset+1, records[2].LeaderEpoch))
 	})
 }
 
@@ -107,10 +107,12 @@ func TestRecoveredLogRefusesClientsWithoutEpochsUntilTheyWereStopped(t *testing.
 		}
 		time.Sleep(5 * time.Second)
 		committer := c.NewKafkaClient("consumer")
+		page, err := survivor.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: topicName, Limit: 2})
+		require.NoError(t, err)
 		requireResult := func(expected error) {
-			requireCode(t, expected, commitOffset(t, committer, 2, -1))
+			requireCode(t, expected, commitOffset(t, committer, int64(page.NextOffset), -1))
 			leader := connectBroker(t, c, c.FindLeader(topicName))
-			requireCode(t, expected, leader.fetch(newFetchRequest(topicName, 2)).ErrorCode)
+			requireCode(t, expected, leader.fetch(newFetchRequest(topicName, int64(page.NextOffset))).ErrorCode)
 			status, err := survivor.Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
 			require.NoError(t, err)
 			require.Equal(t, expected != nil, strings.Contains(status.String(), "--kafka-consumers-stopped"))
@@ -118,7 +120,7 @@ func TestRecoveredLogRefusesClientsWithoutEpochsUntilTheyWereStopped(t *testing.
 		requireResult(kerr.PolicyViolation)
 
 		release := &weirv1.UpdateLogRequest{Name: topicName, KafkaConsumersStopped: true}
-		_, err := survivor.Admin.UpdateLog(t.Context(), release)
+		_, err = survivor.Admin.UpdateLog(t.Context(), release)
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 		requireResult(nil)
@@ -131,6 +133,7 @@ func TestConsumerLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 		time.Sleep(time.Second)
 		var brokers [2]broker
 		var leaderEpochs, recordEpochs [2]int32
+		var endOffsets [2]int64
 		fetchAt := func(side int, leaderEpoch int32) kmsg.FetchResponseTopicPartition {
 			request := newFetchRequest(topicName, 1)
 			request.Topics[0].Partitions[0].CurrentLeaderEpoch = leaderEpoch
@@ -146,6 +149,7 @@ func TestConsumerLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 			var batch kmsg.RecordBatch
 			require.NoError(t, batch.ReadFrom(fetchAt(side, leaderEpochs[side]).RecordBatches))
 			recordEpochs[side] = batch.PartitionLeaderEpoch
+			endOffsets[side] = batch.FirstOffset + 1
 		}
 		for side, b := range brokers {
 			var expected error = kerr.FencedLeaderEpoch
@@ -161,7 +165,7 @@ func TestConsumerLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 			request := &kmsg.OffsetForLeaderEpochRequest{Version: 4}
 			request.Topics = append(request.Topics, topic)
 			results := b.call(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions
-			require.Equal(t, []int64{2, 0}, []int64{results[0].EndOffset, results[1].EndOffset})
+			require.Equal(t, []int64{endOffsets[side], 0}, []int64{results[0].EndOffset, results[1].EndOffset})
 		}
 	})
 }
