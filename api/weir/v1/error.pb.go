@@ -33,7 +33,7 @@ const (
 	ErrorCode_ERROR_CODE_TIMEOUT ErrorCode = 2
 	// This node does not lead the log. Retry at leader_address or at another replica. HTTP 503.
 	ErrorCode_ERROR_CODE_NOT_LEADER ErrorCode = 3
-	// The log, cursor, node or token does not exist. HTTP 404.
+	// The log, cursor, node or token does not exist, or the offset is from a deleted log. HTTP 404.
 	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 4
 	// The request is malformed or exceeds a size limit. HTTP 400.
 	ErrorCode_ERROR_CODE_INVALID ErrorCode = 5
@@ -145,9 +145,10 @@ type Error struct {
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With NOT_LEADER or TIMEOUT: the gRPC address of the presumed leader, or empty if it is unknown.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
-	// With CONDITION_FAILED or OFFSET_OUT_OF_RANGE: the offset that the next record will get.
+	// With CONDITION_FAILED or OFFSET_OUT_OF_RANGE: the end of the log.
 	NextOffset uint64 `protobuf:"varint,5,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	// With OFFSET_OUT_OF_RANGE: the lowest offset that retention has kept.
+	// With OFFSET_OUT_OF_RANGE: the lowest offset that retention has kept. With NOT_FOUND, it is not 0 if the request
+	// had an offset of a deleted log, and a new log of that name begins here.
 	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	// With PRODUCER_EXPIRED, and the refusal of a fencing token: a Producer.begin_index that a new producer can use.
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
