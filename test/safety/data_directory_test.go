@@ -67,9 +67,12 @@ func (s *directoryScenario) requireAppend(node *devcluster.Node) {
 func (s *directoryScenario) requireWritableAndComplete(node *devcluster.Node) {
 	s.t.Helper()
 	s.requireAppend(node)
-	values := s.readValues(node, s.log)
+	values := map[uint64]string{}
+	for _, record := range s.readRecords(node, s.log) {
+		values[record.Offset] = string(record.Value)
+	}
 	for offset, expected := range s.acknowledged {
-		require.Less(s.t, offset, uint64(len(values)))
+		require.Contains(s.t, values, offset)
 		require.Equal(s.t, expected, values[offset])
 	}
 }

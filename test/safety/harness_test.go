@@ -133,19 +133,25 @@ func (c *testCluster) appendValue(node *devcluster.Node, log, value string, time
 	return response.GetOffset(), err
 }
 
-// readValues returns the values of all records of log, which must begin at offset 0.
+// readValues returns the values of all records of log, which retention must not have trimmed.
 func (c *testCluster) readValues(node *devcluster.Node, log string) (values []string) {
 	c.t.Helper()
+	for _, record := range c.readRecords(node, log) {
+		values = append(values, string(record.Value))
+	}
+	return values
+}
+
+func (c *testCluster) readRecords(node *devcluster.Node, log string) (records []*weirv1.StoredRecord) {
+	c.t.Helper()
 	service := c.dialLogService(node)
-	for {
-		request := &weirv1.ReadRequest{Log: log, From: new(uint64(len(values)))}
+	for request := (&weirv1.ReadRequest{Log: log, From: new(uint64)}); ; {
 		response, err := service.Read(c.newAdminContext(callTimeout), request)
 		require.NoError(c.t, err)
 		if len(response.Records) == 0 {
-			return values
+			return records
 		}
-		for _, record := range response.Records {
-			values = append(values, string(record.Value))
-		}
+		records = append(records, response.Records...)
+		request.From = &response.NextOffset
 	}
 }

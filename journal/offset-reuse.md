@@ -1,0 +1,58 @@
+# An offset is never used twice
+
+## Problem
+
+A recreated log started at offset 0, and a forced recovery continued at its survivor's end. One number then named two records, and a consumer
+that held the old one skipped the new one. The Go client guessed from which log each offset came, in 530 lines that six bugs had extended
+([clients-5](bug-clients-5-recreated-log.md) to [callers-6](bug-callers-6-false-not-found.md)). The guesses covered no other process and no other interface.
+
+## Options
+
+**A. Positions name their log.** Commit 36c8f097 added `LogPosition`, `ReadAt` and `SetCursorAt`; bb8d1561 removed them.
+
+**B. A name continues after the offsets that it has used.** The catalog remembers deleted names, and the log's first entry carries a minimum offset.
+
+| Case | v0.3.0 | A | B |
+|---|---|---|---|
+| callers-5, with the test's own calls | Skips | Skips | Refused |
+| callers-6, with the documented consumer | False refusal | False refusal | Accepted |
+| Both, after the caller is rewritten | | Right | Nothing to rewrite |
+| broker-4 | Skips | Cannot apply: Fetch before version 13 has no field for an ID | Reads from the first record |
+| kafka-log-8 | Skips | Cannot apply | `POLICY_VIOLATION` |
+| Offsets in a database, a shell variable or a URL | Skips | Skips unless the ID is stored too | Refused |
+
+B was chosen. A protects only the callers that are changed, and the guesses would have had to stay for the others.
+
+KAFKA_RESULTS
+
+## Decisions within B
+
+- **The deleted log's end comes from its stopped replicas.** Each reports its next offset, and the bytes of its undecided entries as a bound of their records.
+  Every committed entry is on one replica of any majority, so the maximum covers appends that race with the deletion. A replica that may have lost
+  entries reports nothing. The reports are only in memory: after a crash the end is unknown, which is safe.
+- **An unknown end skips 10^14 offsets**, three years at a million records per second. A fixed range for each log was rejected: it would need no reports, but
+  a script that recreates one name every minute would exhaust 2^63 in two months. A base from the clock was rejected because no answer may depend on one.
+- **A skip has a random part**, because two recoveries of one copy do not know each other.
+- **The gap is at least one offset.** A consumer that has read everything holds the end itself, and must be told too.
+- **The jump happens at the next append, not at the entry.** The log's end is then always the end of a record. Kafka's consumers reach the high watermark,
+  the store's end equals the sequencer's, and `ExpectedOffset` works with the offset that a recovery reports, or with 0 on a new log.
+- **Offset 0 stays the start of every log**, since its holder has read nothing.
+- **Kafka serves a deleted topic's offset from the first record.** `OFFSET_OUT_OF_RANGE` was the first plan. With the default `auto.offset.reset`, clients
+  answer it by jumping to the end, which skips more than before. A lost record's offset gets `POLICY_VIOLATION` instead, because its reader has processed records that no longer exist.
+- **Bounded memory, no reuse, and offset 0 for every new name cannot all hold.** The third gives way: names beyond the last 16,384 go into a Bloom filter,
+  whose false positives start higher than necessary. A log that never had a record takes no entry.
+- **After a recovery of the catalog, every new log starts high.** The lost history may have created any name.
+- **Below cluster version 4** no log can skip. An upgraded node leaves the name in a tombstone without an ID, which v0.3.0 keeps and ignores, and refuses to create it again until the
+  upgrade ends. Treating every name of an upgraded cluster as used was rejected: no new log there would start at 0.
+
+## A wrong guess
+
+The first version sent no recovery generation with a plain offset. `TestFormerMajorityRefusesAClientThatHasSeenTheRecovery` failed: the generation also keeps
+a client from reading a dropped replica. The client therefore keeps one generation per log. The node ignores it for an offset that only a later history can have,
+so it causes no false refusal outside the range that a recovery cannot skip.
+
+## What remains
+
+- A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.
+- Nothing records a deletion by v0.3.0, or by another cluster at the same address.
+- Kafka's tools compute lag by subtraction, and show about 10^14 for a group that has not passed a recovery.
