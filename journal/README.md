@@ -13,6 +13,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The layout of key files](key-files.md)
 - [Restored, absent and damaged data directories](restored-directories.md)
 - [Fencing former owners: deletion and forced recovery](fencing.md)
+- [An offset is never used twice](offset-reuse.md)
 - [Finding diverged replicas](divergence.md)
 - [Late requests, stale IDs and dead connections](late-requests.md)
 - [Cluster version](cluster-version.md)
@@ -148,14 +149,14 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [backups-6: an earlier recovery beats a later one of a copy of v0.2.0 (open)](bug-backups-6-version-2-recovery.md)
 - [broker-1, broker-2: a refused change of a topic had taken effect](bug-broker-1-partial-topic-deletion.md)
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
-- [broker-4: consumers skip the first records of a recreated topic (partly open)](bug-broker-4-recreated-topic.md)
+- [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
 - [broker-5: a delayed DeleteTopics or AlterConfigs destroyed later records](bug-broker-5-late-administration.md)
 - [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
-- [callers-5: the second holder of an offset continues in a recreated log (open)](bug-callers-5-shared-offset.md)
-- [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound` (open)](bug-callers-6-false-not-found.md)
+- [callers-5: the second holder of an offset continues in a recreated log](bug-callers-5-shared-offset.md)
+- [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound`](bug-callers-6-false-not-found.md)
 - [checkpoints-1: a recovery chooses a store with another log's first block (open)](bug-checkpoints-1-foreign-survivor.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
@@ -282,7 +283,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Fetch reported an end below acknowledged records](bug-kafka-log-5-stale-fetch.md)
 - [KafkaJS drops records and then fails every send (open)](bug-kafka-log-6-kafkajs-rewind.md)
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
-- [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
+- [A Sarama consumer skips records after a forced recovery](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
 - [late-commit: a refused change of a topic takes effect](bug-late-commit-refused-topic-change.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)

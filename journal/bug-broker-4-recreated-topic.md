@@ -1,4 +1,6 @@
-# broker-4: consumers skip the first records of a recreated topic (partly open)
+# broker-4: consumers skip the first records of a recreated topic
+
+Fixed in v0.4.0, where [an offset is never used twice](offset-reuse.md). The text below describes v0.3.0.
 
 Found by the independent test of the Kafka listener, from an earlier lead. A topic with 100 records was deleted and created again under
 running consumers, and got 300 records at once. librdkafka, franz-go and kafka-python continued at offset 100 without an error.

@@ -1,4 +1,6 @@
-# callers-5: the second holder of an offset continues in a recreated log (open)
+# callers-5: the second holder of an offset continues in a recreated log
+
+Fixed in v0.4.0, where [an offset is never used twice](offset-reuse.md). The text below describes v0.3.0.
 
 - **Found by** the independent test of the fix of [clients-5](bug-clients-5-recreated-log.md): of two `Read` loops of one client at the same offset, only
   the first got `ErrNotFound`. Once either had read the new log, `SetCursor` accepted an offset from a closed reader of the old one.

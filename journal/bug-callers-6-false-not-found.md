@@ -1,4 +1,6 @@
-# callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound` (open)
+# callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound`
+
+Fixed in v0.4.0, where [an offset is never used twice](offset-reuse.md). The text below describes v0.3.0.
 
 - **Found by** the independent test of the fix of [assignments-4](bug-assignments-4-false-cursor-refusal.md), with random calls of up to three consumers that share a client.
 - **Cause:** the client attributed an offset to the oldest open reader, even if that was another consumer's, in the deleted log. Each such reader caused one refusal.

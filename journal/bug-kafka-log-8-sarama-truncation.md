@@ -1,4 +1,6 @@
-# A Sarama consumer skips records after a forced recovery (open)
+# A Sarama consumer skips records after a forced recovery
+
+Fixed in v0.4.0, where [an offset is never used twice](offset-reuse.md). The text below describes v0.3.0.
 
 - **Found by** the independent test of the Kafka listener: the consumer read 200 of 300 new records.
 - **Cause:** weir takes a leader epoch in a Fetch as proof that the client detects truncation. Sarama 1.63 sends that epoch, but never validates its offset.

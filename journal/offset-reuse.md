@@ -23,8 +23,6 @@ that held the old one skipped the new one. The Go client guessed from which log 
 
 B was chosen. A protects only the callers that are changed, and the guesses would have had to stay for the others.
 
-KAFKA_RESULTS
-
 ## Decisions within B
 
 - **The deleted log's end comes from its stopped replicas.** Each reports its next offset, and the bytes of its undecided entries as a bound of their records.
