@@ -23,6 +23,17 @@ that held the old one skipped the new one. The Go client guessed from which log 
 
 B was chosen. A protects only the callers that are changed, and the guesses would have had to stay for the others.
 
+Real Kafka consumers read a topic of 100 records, which was then recreated and got 300. The table has the new records that each received, as
+"running, paused during the recreation", from one run each. Only franz-go reported an error.
+
+| Client | v0.3.0 | B |
+|---|---|---|
+| Java | 0, 200 | 300, 300 |
+| librdkafka, kafka-python, Sarama | 200, 200 | 300, 300 |
+| Java and librdkafka with `auto.offset.reset=latest` | 300, 200 | 300, 300 |
+| KafkaJS | 300, 300 | 300, 300 |
+| franz-go | `UNKNOWN_TOPIC_ID` | `UNKNOWN_TOPIC_ID` |
+
 ## Decisions within B
 
 - **The deleted log's end comes from its stopped replicas.** Each reports its next offset, and the bytes of its undecided entries as a bound of their records.
@@ -35,7 +46,7 @@ B was chosen. A protects only the callers that are changed, and the guesses woul
 - **The jump happens at the next append, not at the entry.** The log's end is then always the end of a record. Kafka's consumers reach the high watermark,
   the store's end equals the sequencer's, and `ExpectedOffset` works with the offset that a recovery reports, or with 0 on a new log.
 - **Offset 0 stays the start of every log**, since its holder has read nothing.
-- **Kafka serves a deleted topic's offset from the first record.** `OFFSET_OUT_OF_RANGE` was the first plan. With the default `auto.offset.reset`, clients
+- **Kafka serves a deleted topic's offset from the first record.** `OFFSET_OUT_OF_RANGE` was rejected without a run. With the default `auto.offset.reset`, clients
   answer it by jumping to the end, which skips more than before. A lost record's offset gets `POLICY_VIOLATION` instead, because its reader has processed records that no longer exist.
 - **Bounded memory, no reuse, and offset 0 for every new name cannot all hold.** The third gives way: names beyond the last 16,384 go into a Bloom filter,
   whose false positives start higher than necessary. A log that never had a record takes no entry.

@@ -169,8 +169,12 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 	page, err := c.dialLogService(survivor).Read(c.newAdminContext(callTimeout), &weirv1.ReadRequest{Log: "payments"})
 	require.NoError(t, err)
 	generation := fmt.Sprint(page.RecoveryGeneration)
-	output := c.requireCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", generation)
+	output := c.requireCommandAt(survivor, "read", "payments", "--from", fmt.Sprint(page.Records[2].Offset),
+		"--recovery-generation", generation)
 	require.Equal(t, "new 2\n", string(output))
+	require.Equal(t, "shared\nnew 1\nnew 2\n", string(c.requireCommandAt(survivor, "read", "payments")))
+	_, err = c.runCommandAt(survivor, "read", "payments", "--from", "2")
+	require.Error(t, err)
 
 	_, err = c.runCommandAt(survivor, "archive", "delete", payments.Id)
 	require.Error(t, err)
