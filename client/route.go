@@ -164,6 +164,12 @@ func (r *route) newTimeoutError(reason error, lastFailure *weirv1.Error) error {
 	return newTimeoutError(reason, cmp.Or(r.findCertificateFailure(), lastFailure))
 }
 
+func (r *route) getLogID() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.logID
+}
+
 // discardLog makes the next selectTarget wait for a lookup if the route still leads to logID, which does not exist.
 func (r *route) discardLog(logID uint64) {
 	r.mutex.Lock()

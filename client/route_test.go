@@ -31,7 +31,7 @@ func TestRouteAcceptsALowerLogIDOnlyAfterItsLogIsGone(t *testing.T) {
 	r := route{client: c}
 	lookUp := func(logID uint64) uint64 {
 		r.applyLookup(&weirv1.Route{LogId: logID, ReplicaAddresses: []string{"n1"}}, 0)
-		return r.logID
+		return r.getLogID()
 	}
 	lookUp(5)
 	r.applyLookup(&weirv1.Route{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED}}, 0)
