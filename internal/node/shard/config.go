@@ -68,7 +68,7 @@ type WAL interface {
 type Engine interface {
 	Submit(log ids.LogID, task checkpoint.ApplyTask)
 	AnnounceTrim(log ids.LogID, firstOffset uint64)
-	GetFirstStoredOffset(log ids.LogID) uint64
+	GetFirstOffset(log ids.LogID) uint64
 	RequestCheckpoint(log ids.LogID)
 	RequestPriorityCheckpoint(log ids.LogID)
 	FinishInstall(log ids.LogID, isAccepted bool)

@@ -75,7 +75,7 @@ func (h *HostedReplica) ClusterVersion() ids.ClusterVersion {
 }
 
 func (h *HostedReplica) GetFirstStoredOffset() uint64 {
-	return h.shard.set.services.Engine.GetFirstStoredOffset(h.log)
+	return h.shard.set.services.Engine.GetFirstOffset(h.log)
 }
 
 func (h *HostedReplica) SearchTrim(search sequencer.TrimSearch) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -228,6 +229,9 @@ func (w *logWriter) appendRecords(recordCount, valueBytes int, nodes ...*testNod
 func (w *logWriter) applyPayloads(payloads [][]byte, nodes ...*testNode) {
 	task := checkpoint.ApplyTask{
 		Configuration: raft.Configuration{Voters: w.voters},
+	}
+	if w.index == 0 {
+		payloads = slices.Insert(payloads, 0, sequencer.EncodeBeginHistory(1, 0, sequencer.Settings{}))
 	}
 	for _, data := range payloads {
 		w.index++

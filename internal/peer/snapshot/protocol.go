@@ -25,9 +25,8 @@ type pullRequest struct {
 	// TargetIndex is that of Request. With SingleChunk, any value above 0 asks for applied frames only.
 	TargetIndex uint64
 	From        store.Position
-	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it. Only a source
-	// of v0.1.0 uses it.
-	WriteRate uint64
+	// No program since v0.2.0 reads these bytes.
+	_ uint64
 	// ReceivedBytes counts the bytes of this recovery so far, and MaxChunkBytes is the size of the receiver's buffers.
 	ReceivedBytes uint64
 	MaxChunkBytes uint32

@@ -147,7 +147,7 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint
 	m.mutex.Lock()
 	request := pullRequest{
 		Urgent: r.request.Urgent, Log: r.request.Log, TargetIndex: r.request.TargetIndex,
-		WriteRate: uint64(r.meter.writes.rate), ReceivedBytes: r.meter.receivedBytes,
+		ReceivedBytes: r.meter.receivedBytes,
 	}
 	m.mutex.Unlock()
 	var err error

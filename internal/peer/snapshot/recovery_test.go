@@ -340,7 +340,7 @@ func TestUnappliedFramesServeARepairButReplaceNoImport(t *testing.T) {
 	connectNodes(leader, follower, receiver)
 	writer := newLogWriter(testLog)
 	writer.appendRecords(2, chunkBytes, leader)
-	first, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+	first, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, 3*chunkBytes/2))
 	require.NoError(t, err)
 	second, err := leader.engine.Export(testLog, first.End, make([]byte, 0, chunkBytes))
 	require.NoError(t, err)

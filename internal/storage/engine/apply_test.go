@@ -51,8 +51,8 @@ func TestReadsAfterApplyAndTrim(t *testing.T) {
 	status, err := n.Status(testLog)
 	require.NoError(t, err)
 	require.Equal(t, Status{
-		AppliedIndex: 401, FirstOffset: first, NextOffset: next, StoredBytes: status.StoredBytes,
-		EndByte: status.EndByte,
+		AppliedIndex: 401, FirstOffset: first, FirstLocalOffset: first, NextOffset: next,
+		StoredBytes: status.StoredBytes, EndByte: status.EndByte,
 	}, status)
 	require.Greater(t, status.EndByte, status.StoredBytes, "a trim must not lower EndByte")
 }

@@ -32,6 +32,8 @@ var (
 	ErrStaleSnapshot = errors.New("snapshot is not ahead of the replica")
 	// ErrIncompleteSnapshot means that the imported bytes do not cover the snapshot.
 	ErrIncompleteSnapshot = errors.New("imported bytes do not cover the snapshot")
+	// ErrNotLocal means that the log retains the requested records, and that this replica does not store them.
+	ErrNotLocal = errors.New("retained records are not stored on this node")
 	// ErrNotApplied means that the requested offset is not an applied append boundary.
 	ErrNotApplied = errors.New("offset is not an applied append boundary")
 )

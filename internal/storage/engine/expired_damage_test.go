@@ -104,7 +104,10 @@ func TestScrubTakesNoStartOfAnotherHistory(t *testing.T) {
 }
 
 func TestDamagedExpiredRecordHidesNoRetainedOneAfterARestart(t *testing.T) {
-	h := newTrimmedHistory(t, 1)
+	h := newHistory(t, 1, 0)
+	h.hasLongSegments = true
+	h.addAppends(t, 300, 100)
+	h.addTrim(t)
 	fs := vfs.NewMemFS()
 	n := startLongSegmentReplica(t, fs, h)
 	for _, appendCount := range []int{0, 0, 20, 0} {

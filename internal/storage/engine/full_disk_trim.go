@@ -83,7 +83,7 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 	if start.Byte <= durable.extent.Start.Byte {
 		return nil
 	}
-	durable.extent.Start = start
+	durable.extent.Start, durable.trimmedOffset = start, start.Offset
 	durable.advanceFirstKeyOffset(firstKeyOffset)
 	if err := c.directory.Sync(); err != nil {
 		return err
@@ -97,7 +97,7 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 	return nil
 }
 
-// publishStart hides the frames before start from readers. No live key is below firstKeyOffset. It returns false if the
+// publishStart hides the frames before start, which a committed trim has expired, from readers. No live key is below firstKeyOffset. It returns false if the
 // log was closed in the middle of a slice.
 func (l *appliedLog) publishStart(start store.Position, firstKeyOffset uint64) bool {
 	l.stateMutex.Lock()
@@ -106,6 +106,7 @@ func (l *appliedLog) publishStart(start store.Position, firstKeyOffset uint64) b
 		return false
 	}
 	l.state.advanceStart(start)
+	l.state.trimmedOffset = max(l.state.trimmedOffset, start.Offset)
 	l.state.advanceFirstKeyOffset(firstKeyOffset)
 	l.publishView(l.primary, &l.state)
 	return true

@@ -53,6 +53,8 @@ type history struct {
 	needsUpgrade bool
 	// sealedBytes is the size of the records before the last seal.
 	sealedBytes uint64
+	// hasLongSegments keeps addAppends from sealing.
+	hasLongSegments bool
 }
 
 // isLegacyRun means that newHistory returns logs of cluster version 3.
@@ -111,7 +113,7 @@ func (h *history) addAppends(t testing.TB, count, valueBytes int) {
 		if h.needsUpgrade {
 			h.addUpgrade(t)
 			continue
-		} else if h.sequencer.IsSegmentOpen() && h.sequencer.TotalBytes()-h.sealedBytes >= sealedRecordBytes {
+		} else if !h.hasLongSegments && h.sequencer.IsSegmentOpen() && h.sequencer.TotalBytes()-h.sealedBytes >= sealedRecordBytes {
 			h.addSeal(t)
 			continue
 		}

@@ -155,7 +155,7 @@ func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
 		receiver.waitForTrim()
 		failKeyFileWrites(fs)
 		receiver.announceTrim(h, func(*SourceTrim) {}) // Live keys limit the removal.
-		expectedOffset := receiver.GetFirstStoredOffset(testLog)
+		expectedOffset := receiver.GetFirstOffset(testLog)
 		for index := 300; index < len(h.entries); index++ {
 			h.entries[index].Term += 1 << 62
 		}
@@ -166,6 +166,6 @@ func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
 		receiver.waitForIndex(receiver.applied, testLog, 600)
 		receiver.RequestCheckpoint(testLog)
 		time.Sleep(5 * time.Second)
-		require.Equal(t, expectedOffset, receiver.GetFirstStoredOffset(testLog))
+		require.Equal(t, expectedOffset, receiver.GetFirstOffset(testLog))
 	})
 }

@@ -90,7 +90,7 @@ type appliedLog struct {
 
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
 	l.view.Store(&view{
-		store: source, index: state.index, term: state.term, firstOffset: state.getFirstStoredOffset(),
+		store: source, index: state.index, term: state.term, firstOffset: state.getFirstOffset(),
 		extent: state.extent, recordsHash: state.recordsHash, samples: state.samples, isUpgraded: state.sequencer.IsUpgraded(),
 	})
 }

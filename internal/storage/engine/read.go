@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -14,8 +16,8 @@ import (
 // Status describes a log as of its applied index.
 type Status struct {
 	AppliedIndex uint64
-	// FirstOffset and NextOffset bound the readable records.
-	FirstOffset, NextOffset uint64
+	// FirstOffset and NextOffset bound the log's records. The replica stores those from FirstLocalOffset on.
+	FirstOffset, FirstLocalOffset, NextOffset uint64
 	// StoredBytes is the size of the retained stream.
 	StoredBytes uint64
 	// UnappliedBytes is the size of the stored frames beyond it, such as those of a snapshot transfer.
@@ -41,17 +43,26 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 	}
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
-		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
+		FirstLocalOffset: max(v.firstOffset, v.extent.Start.Offset),
+		StoredBytes:      v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
 		HasDamage: len(v.listDamage()) > 0,
 	}, nil
 }
 
-// GetFirstStoredOffset returns Status.FirstOffset, or 0 unless the log is open. It takes no lock of a store.
-func (e *Engine) GetFirstStoredOffset(id ids.LogID) uint64 {
+// GetFirstOffset returns Status.FirstOffset, or 0 unless the log is open. It takes no lock of a store.
+func (e *Engine) GetFirstOffset(id ids.LogID) uint64 {
 	if v := e.findView(id); v != nil {
 		return v.firstOffset
 	}
 	return 0
+}
+
+// checkLocal returns ErrNotLocal if the replica lacks retained records from offset on.
+func (v *view) checkLocal(offset uint64) error {
+	if localOffset := v.extent.Start.Offset; max(offset, v.firstOffset) < localOffset {
+		return fmt.Errorf("%w: offset=%d firstOffset=%d firstLocalOffset=%d", ErrNotLocal, offset, v.firstOffset, localOffset)
+	}
+	return nil
 }
 
 // readView calls read with the log's current view. If read fails because a trim or a snapshot removed
@@ -71,12 +82,15 @@ func (e *Engine) readView(id ids.LogID, read func(*view) error) error {
 }
 
 // Read returns consecutive applied records in [from, limit): at most maxRecords and maxBytes, but at least
-// one if any exists. It blocks on disk, like all reads, which fail with store.ErrTrimmed, store.ErrCorrupt or
-// ErrUnknownLog.
+// one if any exists. It blocks on disk, like all reads, which fail with store.ErrTrimmed, store.ErrCorrupt,
+// ErrNotLocal or ErrUnknownLog.
 func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int) (records []record.Stored, err error) {
 	err = e.readView(id, func(v *view) (err error) {
 		if from < v.firstOffset {
 			return fmt.Errorf("%w: offset=%d firstOffset=%d", store.ErrTrimmed, from, v.firstOffset)
+		}
+		if err := v.checkLocal(from); err != nil {
+			return err
 		}
 		records, err = v.store.Read(store.Query{
 			From: from, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes,
@@ -90,6 +104,11 @@ func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int
 // record has one, it returns the next offset and false.
 func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64, found bool, err error) {
 	err = e.readView(id, func(v *view) error {
+		if v.extent.Start.Timestamp >= timestamp {
+			if err := v.checkLocal(0); err != nil {
+				return err
+			}
+		}
 		position, err := v.store.SeekTime(timestamp, v.firstOffset, v.extent.End)
 		offset = max(position.Offset, v.firstOffset)
 		found = offset < v.extent.End.Offset
@@ -117,6 +136,9 @@ func (e *Engine) LookupKey(
 	err = e.readView(id, func(v *view) (err error) {
 		query := store.Query{From: v.firstOffset, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}
 		records, err = v.store.LookupKey(key, query, v.extent.End)
+		if errors.Is(err, store.ErrTrimmed) {
+			err = cmp.Or(v.checkLocal(0), err)
+		}
 		return err
 	})
 	return records, err

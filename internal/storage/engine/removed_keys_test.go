@@ -145,21 +145,21 @@ func TestSegmentsWithLiveKeysStayUntilTheKeyFileFits(t *testing.T) {
 	h, fs, receiver := startLaggingReceiver(t)
 	failKeyFileWrites(fs)
 	receiver.announceTrim(h, func(*SourceTrim) {})
-	require.Positive(t, receiver.GetFirstStoredOffset(testLog))
-	require.Less(t, receiver.GetFirstStoredOffset(testLog), receiver.getEnd().Offset)
+	require.Positive(t, receiver.GetFirstOffset(testLog))
+	require.Less(t, receiver.GetFirstOffset(testLog), receiver.getEnd().Offset)
 	require.Empty(t, listKeyFiles(t, fs))
 	restartAndSequence(t, fs.CrashClone(nil), h)
 
 	fs.SetHook(nil)
 	receiver.announceTrim(h, func(*SourceTrim) {})
-	require.Equal(t, receiver.getEnd().Offset, receiver.GetFirstStoredOffset(testLog))
+	require.Equal(t, receiver.getEnd().Offset, receiver.GetFirstOffset(testLog))
 	restartAndSequence(t, fs.CrashClone(nil), h)
 }
 
 func TestLaterCheckpointNeedsNoKeyFileIfNoLiveKeyWasRemoved(t *testing.T) {
 	h, fs, receiver := startLaggingReceiver(t)
 	receiver.announceTrim(h, func(trim *SourceTrim) { trim.FirstOffset = outageIndex / 2 })
-	require.Positive(t, receiver.GetFirstStoredOffset(testLog))
+	require.Positive(t, receiver.GetFirstOffset(testLog))
 	require.Empty(t, listKeyFiles(t, fs))
 	receiver.applyUpTo(testLog, h, outageIndex+1)
 	receiver.waitForTrim()

@@ -16,7 +16,7 @@ func (s *appliedState) dropUnreadableKeys(source *store.Store) ([]sequencer.Key,
 	if keys, err := s.loadKeys(source); !errors.Is(err, store.ErrCorrupt) {
 		return keys, err
 	}
-	firstOffset := max(s.firstKeyOffset, s.getFirstStoredOffset())
+	firstOffset := max(s.firstKeyOffset, s.getFirstOffset())
 	s.firstKeyOffset = s.extent.End.Offset
 	// The scan ends with the error of loadKeys.
 	_ = source.ScanAnnotations(firstOffset, s.extent.End, func(annotation []byte) bool {

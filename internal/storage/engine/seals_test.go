@@ -93,3 +93,34 @@ func TestSalvageWithoutAWALContinuesFromTheLastSealAndFrame(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsThatAreNotLocalDoNotCountAsTrimmed(t *testing.T) {
+	h := newHistoryInFormat(t, 1, 100, true)
+	h.addAppends(t, 40, 1) // They outlast the keys of the first segment.
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, h, h.getLastIndex())
+	n.waitForTrim()
+	state, err := n.loadDurableState(testLog)
+	require.NoError(t, err)
+	state.extent.Start = n.findView(testLog).store.PlanTrim(70)
+	state.firstKeyOffset = state.extent.Start.Offset
+	_, err = n.rewriteCheckpoint(testLog, testReplica, &state)
+	require.NoError(t, err)
+	n.close()
+
+	n = startReplica(t, fs, h, 0)
+	status, err := n.Status(testLog)
+	require.NoError(t, err)
+	require.Positive(t, status.FirstLocalOffset)
+	require.Zero(t, status.FirstOffset)
+	require.Zero(t, n.GetFirstOffset(testLog), "a leader would propose a trim")
+	_, readErr := n.Read(testLog, 0, math.MaxUint64, 1, math.MaxInt)
+	_, _, searchErr := n.FindOffsetByTime(testLog, 0)
+	_, lookupErr := n.LookupKey(testLog, []byte("absent"), math.MaxUint64, 1, math.MaxInt)
+	for _, err := range []error{readErr, searchErr, lookupErr} {
+		require.ErrorIs(t, err, ErrNotLocal)
+	}
+	records, err := n.Read(testLog, status.FirstLocalOffset, math.MaxUint64, math.MaxInt, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, h.records[status.FirstLocalOffset:], records)
+}

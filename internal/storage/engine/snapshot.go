@@ -285,6 +285,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 	if err != nil {
 		return err
 	}
+	state.trimmedOffset = 0
 	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
 	if err := im.syncStore(target); err != nil {
 		return err

@@ -13,19 +13,19 @@ import (
 )
 
 const (
-	// Version 2 is version 1 followed by lastBlock, and version 3 has firstFrameHash between them. Version 4 adds segment and
-	// recordsHash after that hash, and is written once the log has a frame of version 2. A snapshot has neither lastBlock nor
+	// Version 2 is version 1 followed by lastBlock, and version 3 has firstFrameHash between them. Version 4 adds segment,
+	// recordsHash and trimmedOffset after that hash, and is written once the log has a frame of version 2. A snapshot has neither lastBlock nor
 	// firstFrameHash, so peers get version 1, or version 4 with a hash of 0.
 	storeStateVersion = 4
 	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
 )
 
 // extensionSizes has the number of bytes between those of version 1 and lastBlock, by version.
-var extensionSizes = [storeStateVersion + 1]int{3: 8, 4: 8 + 8 + 8 + store.PositionSize + 8}
+var extensionSizes = [storeStateVersion + 1]int{3: 8, 4: 8 + 8 + 8 + store.PositionSize + 8 + 8}
 
 // storeState is the content of checkpoint.Checkpoint.Store. The zero value describes an empty log.
 type storeState struct {
-	// generation, extent.Start and firstKeyOffset can differ between nodes. The other fields are equal on all replicas.
+	// generation, extent.Start, firstKeyOffset and trimmedOffset can differ between nodes. The other fields are equal on all replicas.
 	generation uint64
 	extent     store.Extent
 	// lastKey is the newest idempotency key, and no live key has an offset below firstKeyOffset. Together
@@ -36,6 +36,9 @@ type storeState struct {
 	segment store.SegmentID
 	// recordsHash is the running hash after the last frame with records. Unlike extent.End.Hash, a seal does not change it.
 	recordsHash uint64
+	// trimmedOffset is where a committed trim has let the replica remove records before it applied that trim, or 0. The
+	// absence of local records alone never moves the log's first offset.
+	trimmedOffset uint64
 	// lastBlock and firstFrameHash are for store.Directory.OpenCheckpoint. Only decoding sets them; see attachLocalState.
 	lastBlock      []byte
 	firstFrameHash uint64
@@ -54,7 +57,8 @@ func (s *storeState) encode() []byte {
 	data = binary.LittleEndian.AppendUint64(data, uint64(s.segment.Log))
 	data = binary.LittleEndian.AppendUint64(data, s.segment.Nonce)
 	data = store.AppendPosition(data, s.segment.Start)
-	return binary.LittleEndian.AppendUint64(data, s.recordsHash)
+	data = binary.LittleEndian.AppendUint64(data, s.recordsHash)
+	return binary.LittleEndian.AppendUint64(data, s.trimmedOffset)
 }
 
 // attachLocalState completes a checkpoint of extent of source for the local WAL.
@@ -105,7 +109,8 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 	data = data[2*store.PositionSize:]
 	state.firstKeyOffset = binary.LittleEndian.Uint64(data)
 	state.lastKey, _ = sequencer.DecodeKey(data[8:])
-	state.recordsHash = state.extent.End.Hash
+	// Before version 4, only trims removed segments.
+	state.recordsHash, state.trimmedOffset = state.extent.End.Hash, state.extent.Start.Offset
 	if version >= 3 {
 		state.firstFrameHash = binary.LittleEndian.Uint64(extension)
 		extension = extension[8:]
@@ -115,6 +120,7 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 		state.segment.Nonce = binary.LittleEndian.Uint64(extension[8:])
 		state.segment.Start, _ = store.DecodePosition(extension[16:])
 		state.recordsHash = binary.LittleEndian.Uint64(extension[16+store.PositionSize:])
+		state.trimmedOffset = binary.LittleEndian.Uint64(extension[24+store.PositionSize:])
 	}
 	if state.extent.Start.Byte > state.extent.End.Byte {
 		return storeState{}, fmt.Errorf("%w: checkpoint has the inverted extent %+v", store.ErrCorrupt, state.extent)
@@ -170,9 +176,9 @@ func (s *appliedState) advanceFirstKeyOffset(offset uint64) {
 	}
 }
 
-// getFirstStoredOffset returns the lowest offset that neither an applied trim nor removeTrimmedSegments has removed.
-func (s *appliedState) getFirstStoredOffset() uint64 {
-	return max(s.sequencer.FirstOffset(), s.extent.Start.Offset)
+// getFirstOffset returns the log's first offset as far as the replica knows it. The first local one is extent.Start.Offset.
+func (s *appliedState) getFirstOffset() uint64 {
+	return max(s.sequencer.FirstOffset(), s.trimmedOffset)
 }
 
 // applyEntry advances s, the state of log, over entry, whose payload is data, and appends its frames, if any, to frames.
