@@ -17,8 +17,8 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
-	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -236,7 +236,7 @@ func (m *model) RelayCalls(
 			nodes = append(nodes, ids.NodeID(id))
 		}
 	}
-	responses, _ := cluster.CallNodes(ctx, nodes, catalogsync.AttemptTimeout,
+	responses, _ := rpc.CallNodes(ctx, nodes, catalogsync.AttemptTimeout,
 		func(ctx context.Context, id ids.NodeID) (*clusterv1.ReconcileLeadersResponse, error) {
 			call := request.Calls[uint32(id)]
 			if call.Transfer == nil {

@@ -14,6 +14,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -51,8 +52,8 @@ func (c *Cluster) fetchReachableCopies(ctx context.Context) (answered map[ids.No
 				continue
 			}
 			isCalled[address] = true
-			if len(isCalled)%callsPerBurst == 0 {
-				timer.Wait(ctx, burstInterval)
+			if len(isCalled)%rpc.CallsPerBurst == 0 {
+				timer.Wait(ctx, rpc.BurstInterval)
 			}
 			calls.Go(func() {
 				id, fetchErr := c.fetchCopy(ctx, address)
@@ -76,7 +77,7 @@ func (c *Cluster) fetchCopy(ctx context.Context, address string) (ids.NodeID, er
 	if identity.GetClusterId() != c.member.Identity().ClusterID {
 		return 0, nil
 	}
-	connection, err := c.connections.get(address)
+	connection, err := c.connections.Connect(address)
 	if err != nil {
 		return 0, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
@@ -65,11 +66,11 @@ type Cluster struct {
 	directory   *datadir.Directory
 	catalog     *catalogsync.Cache
 	durableCopy *catalogsync.DurableCopy
-	connections *connectionPool
+	connections *rpc.Pool
 	member      *membership.Member
 	metrics     *metrics
 	// tunnels holds the connections that pass through a third node.
-	tunnels *connectionPool
+	tunnels *rpc.Pool
 
 	session atomic.Pointer[session]
 
@@ -115,8 +116,8 @@ func Open(config Config) (*Cluster, error) {
 		catalog: catalogsync.NewCache(),
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
-	c.connections = newConnectionPool(clusterHeader{c}, config.DialOptions)
-	c.tunnels = newConnectionPool(clusterHeader{c},
+	c.connections = rpc.NewPool(clusterHeader{c}, config.DialOptions)
+	c.tunnels = rpc.NewPool(clusterHeader{c},
 		append(slices.Clip(config.DialOptions), grpc.WithContextDialer(c.dialTunnel)))
 	c.Client = catalogsync.NewClient(catalogsync.Config{
 		Cache: c.catalog, DialNode: c.dialNodeOverAnyPath, FindLocalLeader: c.findCatalogLeader,
@@ -127,7 +128,7 @@ func Open(config Config) (*Cluster, error) {
 	c.member, err = membership.Load(membership.Config{
 		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses, ResolveAddress: c.resolveAddress,
 		Directory: directory, Cache: c.catalog, DurableCopy: c.durableCopy, Client: c.Client, Logger: c.logger,
-		Connect: c.connections.get, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
+		Connect: c.connections.Connect, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
 	})
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
@@ -154,7 +155,7 @@ func validateNames(name, zone string) error {
 func (c *Cluster) Close() error {
 	c.cancel()
 	<-c.stopped
-	return errors.Join(c.closeErr, c.connections.close(), c.tunnels.close(), c.directory.Close())
+	return errors.Join(c.closeErr, c.connections.Close(), c.tunnels.Close(), c.directory.Close())
 }
 
 // Init founds a cluster; see membership.Member.Init.
@@ -224,12 +225,12 @@ func (c *Cluster) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return c.getConnection(c.connections, id)
 }
 
-func (c *Cluster) getConnection(pool *connectionPool, id ids.NodeID) (*grpc.ClientConn, error) {
+func (c *Cluster) getConnection(pool *rpc.Pool, id ids.NodeID) (*grpc.ClientConn, error) {
 	member := c.lookUpNode(c.Catalog(), id)
 	if member == nil {
 		return nil, fmt.Errorf("%w: node ID %d", catalog.ErrNodeNotFound, id)
 	}
-	return pool.get(member.Address)
+	return pool.Connect(member.Address)
 }
 
 // announcementExpiry outlasts the interval at which a node repeats its announcement. One that has returned to its

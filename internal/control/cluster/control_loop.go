@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -91,7 +92,7 @@ func (s *session) startController(ctx context.Context, state *catalog.State) *ac
 // runRound returns the interval until the next round.
 func (s *session) runRound(ctx context.Context, active *activeController, state *catalog.State) time.Duration {
 	reports := controller.Reports{}
-	for id, report := range s.fetchReports(ctx, active, state, burstInterval) {
+	for id, report := range s.fetchReports(ctx, active, state, rpc.BurstInterval) {
 		// An older program has no peers, so it counts as unreachable.
 		if ids.ClusterVersion(report.GetMaxClusterVersion()) >= state.ClusterVersion() {
 			reports[id] = report
@@ -156,7 +157,7 @@ func (s *session) requestTransfers(
 			Transfer: &clusterv1.TransferLeadersRequest{Recipient: newRecipient(state, leader), Transfers: transfers},
 		}
 	}
-	for leader, response := range s.runBatches(ctx, divideCalls(state, calls, active.IsUnreachable), burstInterval) {
+	for leader, response := range s.runBatches(ctx, divideCalls(state, calls, active.IsUnreachable), rpc.BurstInterval) {
 		if response != nil {
 			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(transfersByLeader[leader]))
 		}

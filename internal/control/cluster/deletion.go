@@ -14,6 +14,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -161,7 +162,7 @@ func (c *Cluster) confirmDeletion(
 	confirmed = map[ids.NodeID]bool{}
 	ends = replicaEnds{}
 	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(reachable)), func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 })
-	callClusterService(ctx, c, hosts, catalogsync.CatalogTimeout,
+	rpc.CallClusterService(ctx, c.dialNode, hosts, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 			response, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
 				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),

@@ -5,14 +5,6 @@
 // None of this is on the data path: a node restarts and serves from its durable copy of
 // the catalog while the catalog has no majority.
 //
-// The data directory holds:
-//
-//	lock            held by the running process
-//	identity.json   the disk ID and, after joining, the cluster ID and node ID
-//	identity.stamp  the inode and ctime of identity.json, which a copied or restored directory fails to match
-//	catalog         the copy of the catalog
-//	node-DISKID/    the WAL and the logs
-//
 // Invariants:
 //   - Only Init founds a cluster.
 //   - A catalog version is durable before replicas are created or removed for it. Otherwise a restart

@@ -10,6 +10,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -111,7 +112,7 @@ func (s *session) canRelay() bool {
 
 // adoptNewestCopy installs the newest catalog that any of nodes has.
 func (c *Cluster) adoptNewestCopy(ctx context.Context, nodes []ids.NodeID) {
-	callClusterService(ctx, c, nodes, catalogsync.AttemptTimeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+	rpc.CallClusterService(ctx, c.dialNode, nodes, catalogsync.AttemptTimeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 		return true, c.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	})
 }

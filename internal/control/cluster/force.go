@@ -14,6 +14,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -32,7 +33,7 @@ const (
 func (c *Cluster) FindStoredOffsets(
 	ctx context.Context, log ids.LogID, nodes []ids.NodeID, dryRun DryRun, timeout time.Duration,
 ) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
-	offsets, errs := callClusterService(ctx, c, nodes, timeout,
+	offsets, errs := rpc.CallClusterService(ctx, c.dialNode, nodes, timeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
 			request := &clusterv1.FindStoredOffsetRequest{
 				Recipient: client.Recipient, LogId: uint64(log), DryRunNodes: dryRun.NodeNames, DryRunOffset: dryRun.Offset,
@@ -190,7 +191,7 @@ func (c *Cluster) dropOtherReplicas(
 // prepareRecovery leaves the nonce of recovery in the directory of its survivor; see node.RecoveryMark.
 func (c *Cluster) prepareRecovery(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
 	id := recovery.Survivor.Node()
-	_, errs := callClusterService(ctx, c, []ids.NodeID{id}, catalogsync.CatalogTimeout,
+	_, errs := rpc.CallClusterService(ctx, c.dialNode, []ids.NodeID{id}, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.PrepareRecoveryResponse, error) {
 			return client.PrepareRecovery(ctx, &clusterv1.PrepareRecoveryRequest{
 				Recipient: client.Recipient, LogId: uint64(log), ReplicaId: uint64(recovery.Survivor), Nonce: recovery.Nonce,
@@ -301,7 +302,7 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 	}
 	slices.Sort(addresses)
 	fetchFrom := func(address string) {
-		connection, err := s.connections.get(address)
+		connection, err := s.connections.Connect(address)
 		if err != nil || address == s.config.Address {
 			return
 		}

@@ -12,6 +12,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -82,7 +83,7 @@ func (s *session) requestCallbacks(ctx context.Context, peers []ids.NodeID) map[
 	calls := map[uint32]*clusterv1.ControllerCall{
 		uint32(self): {Transfer: &clusterv1.TransferLeadersRequest{Recipient: newRecipient(s.Catalog(), self)}},
 	}
-	results, _ := callClusterService(ctx, s.Cluster, peers, relayedCallTimeout,
+	results, _ := rpc.CallClusterService(ctx, s.dialNode, peers, relayedCallTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 			response, err := client.RelayCalls(ctx, &clusterv1.RelayCallsRequest{Recipient: client.Recipient, Calls: calls})
 			_, hasReached := response.GetResponses()[uint32(self)]

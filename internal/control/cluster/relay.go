@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -114,7 +115,7 @@ func (s *session) callRelay(ctx context.Context, batch callBatch) controller.Rep
 }
 
 func (s *session) callDirectly(ctx context.Context, calls controllerCalls) controller.Reports {
-	responses, _ := callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(calls)), catalogsync.AttemptTimeout,
+	responses, _ := rpc.CallClusterService(ctx, s.dialNode, slices.Collect(maps.Keys(calls)), catalogsync.AttemptTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
 			return s.runCall(ctx, client, calls[ids.NodeID(client.Recipient.NodeId)])
 		})

@@ -11,6 +11,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -24,19 +25,19 @@ func (c *Cluster) DialNewConnection(id ids.NodeID) (*grpc.ClientConn, error) {
 	if member == nil {
 		return nil, fmt.Errorf("%w: node ID %d", catalog.ErrNodeNotFound, id)
 	}
-	return c.connections.dialAddress(member.Address)
+	return c.connections.DialAddress(member.Address)
 }
 
 // HasReturnedNode reports whether one of nodes answers on a new connection. A call on a pooled connection fails
 // without an attempt during its reconnection backoff, although the node may be back.
 func (c *Cluster) HasReturnedNode(ctx context.Context, nodes []ids.NodeID) bool {
 	state := c.Catalog()
-	answers, _ := CallNodes(ctx, nodes, redialTimeout, func(ctx context.Context, id ids.NodeID) (bool, error) {
+	answers, _ := rpc.CallNodes(ctx, nodes, redialTimeout, func(ctx context.Context, id ids.NodeID) (bool, error) {
 		member := c.lookUpNode(state, id)
 		if member == nil {
 			return false, nil
 		}
-		connection, err := c.connections.dialAddress(member.Address)
+		connection, err := c.connections.DialAddress(member.Address)
 		if err != nil {
 			return false, err
 		}

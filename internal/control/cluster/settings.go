@@ -13,6 +13,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -42,7 +43,7 @@ func (c *Cluster) confirmLeaderSettings(ctx context.Context, position catalog.Po
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isConfirmed atomic.Bool
-	callClusterService(ctx, c, nodes, catalogsync.CatalogTimeout,
+	rpc.CallClusterService(ctx, c.dialNode, nodes, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (struct{}, error) {
 			request := &clusterv1.ConfirmSettingsRequest{
 				Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, LogId: uint64(log.ID),

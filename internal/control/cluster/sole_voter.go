@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -27,7 +28,7 @@ func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
 
 // AcceptRestores calls AcceptRestore on each of nodes. A node that misses the call keeps waiting.
 func (c *Cluster) AcceptRestores(ctx context.Context, nodes []ids.NodeID) {
-	callClusterService(ctx, c, nodes, catalogsync.AttemptTimeout,
+	rpc.CallClusterService(ctx, c.dialNode, nodes, catalogsync.AttemptTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
 			return client.FindStoredOffset(ctx, &clusterv1.FindStoredOffsetRequest{
 				Recipient: client.Recipient, LogId: uint64(ids.CatalogLog), AcceptRestore: true,

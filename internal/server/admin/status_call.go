@@ -9,7 +9,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -28,7 +28,7 @@ func (s *Service) callGetNodeStatus(
 		if err != nil {
 			return nil, err
 		}
-		return cluster.QueryNode(ctx, client.GetNodeStatus, request)
+		return rpc.QueryNode(ctx, client.GetNodeStatus, request)
 	}
 	callNewConnection := func(ctx context.Context) (*weirv1.GetNodeStatusResponse, error) {
 		if local := s.cluster.Node(); local == nil || !local.IsPeerAlive(id) {

@@ -13,6 +13,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -37,7 +38,7 @@ func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
 			}
 		}
 	}
-	responses, _ := cluster.CallNodes(ctx, slices.Collect(maps.Keys(relays)), reportTimeout,
+	responses, _ := rpc.CallNodes(ctx, slices.Collect(maps.Keys(relays)), reportTimeout,
 		func(ctx context.Context, target ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
 			return s.queryStatus(withStatusRelay(ctx, target, 0), surveyed, relays[target], target)
 		})

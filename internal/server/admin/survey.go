@@ -10,7 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/outcomes"
@@ -58,7 +58,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 		replicas: map[replicaKey]*weirv1.ReplicaStatus{}, newerLogs: map[ids.LogID]*catalog.Log{},
 		deletedLogs: map[ids.LogID]bool{}, confirmedFollowers: map[ids.LogID][]uint64{},
 	}
-	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
+	responses, errs := rpc.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
 		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
 			return s.queryStatus(ctx, result, id, id)
 		})

@@ -14,7 +14,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -190,7 +190,7 @@ func (s *Service) compareHashes(ctx context.Context, verifications []*verificati
 			ranges[voter.Node()] = append(ranges[voter.Node()], v.target)
 		}
 	}
-	hashes, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(ranges)), hashTimeout,
+	hashes, errs := rpc.CallNodes(ctx, slices.Collect(maps.Keys(ranges)), hashTimeout,
 		func(ctx context.Context, id ids.NodeID) (map[ids.LogID]*weirv1.ReplicaHash, error) {
 			client, err := s.dialNode(id)
 			if err != nil {
