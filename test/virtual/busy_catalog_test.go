@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -191,5 +192,46 @@ func TestStatusNamesAControllerThatCannotCommit(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		require.False(t, isListedOn(t, c, log, victim))
 		require.Error(t, findProblem(t.Context()))
+	})
+}
+
+// A response can be lost, and a request can arrive after its retry.
+func TestRepeatedProposalHasTheOutcomeOfTheFirstToArrive(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		leader := clusterv1.NewClusterServiceClient(c.FindLeader(catalog.CatalogLogName).Connect(OperatorHost))
+		identity, err := leader.Identify(t.Context(), &clusterv1.IdentifyRequest{})
+		require.NoError(t, err)
+		recipient := &clusterv1.Recipient{ClusterId: identity.ClusterId}
+		propose := func(version uint64, delta catalog.Delta, isRetry bool) bool {
+			response, err := leader.ProposeDelta(t.Context(), &clusterv1.ProposeDeltaRequest{
+				Recipient: recipient, ExpectedVersion: version, Delta: delta.Encode(), Condition: &clusterv1.DeltaCondition{IsRetry: isRetry},
+			})
+			require.NoError(t, err)
+			return response.Committed
+		}
+		addAdmin := func(name string) catalog.Delta {
+			token := catalog.Token{Name: name, Hash: "hash-" + name, Grants: []catalog.Grant{{Right: catalog.RightAdmin}}}
+			return catalog.Delta{Nonce: "add-" + name, PutTokens: []catalog.Token{token}}
+		}
+		revoke := func(name string) catalog.Delta {
+			return catalog.Delta{Nonce: "revoke-" + name, DeleteTokens: []string{"hash-" + name}}
+		}
+		changes, err := leader.FetchCatalog(t.Context(), &clusterv1.FetchCatalogRequest{
+			Recipient: recipient, Mode: clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE,
+		})
+		require.NoError(t, err)
+		require.NotEmpty(t, changes.Deltas)
+		version := uint64(len(changes.Deltas))
+
+		require.True(t, propose(version, addAdmin("a"), false))
+		require.True(t, propose(version, addAdmin("b"), false))
+		require.True(t, propose(version, addAdmin("b"), true))
+		require.True(t, propose(version+2, revoke("b"), false))
+		require.False(t, propose(version+2, revoke("a"), true), "it is the last admin token")
+		require.True(t, propose(version+2, addAdmin("c"), false))
+		require.False(t, propose(version+2, revoke("a"), false))
+		response, err := c.Admin().ListTokens(t.Context(), &weirv1.ListTokensRequest{})
+		require.NoError(t, err)
+		require.Len(t, response.Tokens, 2)
 	})
 }

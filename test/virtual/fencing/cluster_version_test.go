@@ -1,6 +1,8 @@
 package fencing
 
 import (
+	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -78,6 +81,38 @@ func TestForcedDeletionIsRecordedWhileAMemberOfAnOlderClusterIsLost(t *testing.T
 			require.EqualValues(t, ids.MaxClusterVersion, f.fetchStatus().ClusterVersion)
 		})
 	}
+}
+
+// writeVersion1Stamp gives a stopped node the files by which v0.1.0 tells a restore.
+func (f fixture) writeVersion1Stamp(node *virtual.Node) {
+	files := node.Disk.Files()
+	info, err := files.Stat(filepath.Join(virtual.DataDirectory, datadir.IdentityFileName))
+	require.NoError(f.t, err)
+	stamp := fmt.Appendf(nil, "v1 inode=%d ctime=%d\n", info.Inode, info.ChangeTimeNanos)
+	require.NoError(f.t, node.Disk.RemoveFile(filepath.Join(virtual.DataDirectory, "clean-stop")))
+	require.NoError(f.t, vfs.WriteFileAtomic(files, filepath.Join(virtual.DataDirectory, "identity.stamp"), stamp))
+}
+
+func TestMigrationSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
+	t.Parallel()
+	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) (hasLostPower bool) {
+		f.lowerClusterVersion(ids.ClusterVersion1)
+		for _, node := range f.Nodes {
+			f.writeVersion1Stamp(node)
+			node.LosePowerBeforeWrite(writeNumber)
+			node.Start()
+		}
+		time.Sleep(healTime)
+		for _, node := range f.Nodes {
+			hasLostPower = restartAfterPowerLoss(node) || hasLostPower
+		}
+		f.WaitUntilHealthy()
+		require.EqualValues(t, ids.MaxClusterVersion, f.fetchStatus().ClusterVersion)
+		f.appendValues(f.Nodes[0], testLog, "new")
+		f.requireValues(testLog, "shared", "new")
+		f.VerifyReplicas()
+		return hasLostPower
+	})
 }
 
 func TestVersion3RisesOnlyWithEveryNode(t *testing.T) {

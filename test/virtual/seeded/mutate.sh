@@ -44,7 +44,7 @@ check_mutation 'deletion ignores a cut-off majority' control/catalog/deletion.go
 check_mutation 'recovery deletes the former majority' control/reconciler/archive.go \
 	'r.Node.ArchiveReplicas(origins)' 'nil' force-recovery
 check_mutation 'replaced catalog history goes on' control/cluster/history.go \
-	'if err != nil || term == 0 ||' 'if true ||' force-recovery
+	'if err != nil || term == 0 {' 'if true {' force-recovery
 # The producer's sequence also stops the client's late updates, so both protections are reverted.
 check_mutation 'late cursor update is applied' node/shard/cursors.go \
 	'nextToken, err := s.cursorFence' 'update.FencingToken, update.Producer = nil, nil; nextToken, err := s.cursorFence' late-requests
