@@ -15,6 +15,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/forcedrecovery"
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -61,6 +62,8 @@ type Config struct {
 // Cluster is one node's membership.
 type Cluster struct {
 	*catalogsync.Client
+	Recovery *forcedrecovery.Coordinator
+
 	config      Config
 	logger      *slog.Logger
 	directory   *datadir.Directory
@@ -123,6 +126,7 @@ func Open(config Config) (*Cluster, error) {
 		Cache: c.catalog, DialNode: c.dialNodeOverAnyPath, FindLocalLeader: c.findCatalogLeader,
 		NewNotMemberError: func() error { return c.member.NewNotMemberError() },
 	})
+	c.Recovery = &forcedrecovery.Coordinator{Cache: c.catalog, Client: c.Client, Dial: c.dialNode, WaitForNodes: c.WaitForNodes}
 	c.durableCopy = &catalogsync.DurableCopy{Directory: directory, Cache: c.catalog, Logger: c.logger}
 	c.metrics = newMetrics(c)
 	c.member, err = membership.Load(membership.Config{

@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/control/forcedrecovery"
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/control/reconciler"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -59,7 +60,7 @@ type session struct {
 	controllerFailure atomic.Pointer[controllerFailure]
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
-	dryRuns    dryRunTable
+	dryRuns    forcedrecovery.DryRunTable
 }
 
 // runSessions runs the node until ctx ends or it fails. It takes a new ID whenever its WAL is unusable. A WAL that is
@@ -119,8 +120,8 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	if err := s.directory.RemoveCleanStop(); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
-	if err := s.loadDryRuns(); err != nil {
-		s.logger.Warn("ignoring the saved dry runs of recoveries", "file", dryRunsFileName, "error", err)
+	if err := s.dryRuns.Load(s.config.Node.FS, s.directory); err != nil {
+		s.logger.Warn("ignoring the saved dry runs of recoveries", "file", forcedrecovery.DryRunsFileName, "error", err)
 	}
 	s.isArchivePending.Store(true) // The reconciler has not looked at the stores yet.
 	c.session.Store(s)
@@ -177,6 +178,11 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.EncodeNewerCatalog = s.encodeNewerCatalog
 	s.node, err = node.Open(config)
 	return err
+}
+
+func (s *session) saveDryRuns(ctx context.Context) error {
+	s.dryRuns.SaveChanges(ctx, s.config.Node.FS, s.directory, s.logger)
+	return nil
 }
 
 // listFormerDirectories returns the subdirectories of former node IDs, newest first. The newest has the store, even if

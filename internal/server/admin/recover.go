@@ -11,6 +11,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/forcedrecovery"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -79,8 +80,8 @@ func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *
 		}
 	}
 	nodes := slices.Collect(maps.Keys(plan.offsets))
-	dryRun := cluster.DryRun{NodeNames: listUniqueNodeNames(state, nodes), Offset: plan.Offset, IsChosen: plan.isChosen}
-	_, err := s.cluster.FindStoredOffsets(ctx, plan.view.log.ID, nodes, dryRun, recoveryTimeout)
+	dryRun := forcedrecovery.DryRun{NodeNames: listUniqueNodeNames(state, nodes), Offset: plan.Offset, IsChosen: plan.isChosen}
+	_, err := s.cluster.Recovery.FindStoredOffsets(ctx, plan.view.log.ID, nodes, dryRun, recoveryTimeout)
 	return err
 }
 
@@ -88,7 +89,7 @@ func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *
 // operator accepts, so that the other replicas archive their copies of those records.
 func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID, acceptsDamage bool) error {
 	log := plan.view.log.ID
-	damagedOffset, err := s.cluster.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
+	damagedOffset, err := s.cluster.Recovery.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
 	if log == ids.CatalogLog {
 		return nil // The catalog needs no records.
 	}
@@ -109,7 +110,7 @@ func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error
 	if err := plan.checkDryRun(); err != nil {
 		return err
 	}
-	return s.cluster.ForceSoleVoter(ctx, log, plan.Recovery, plan.view.findLastEntry(plan.Survivor),
+	return s.cluster.Recovery.ForceSoleVoter(ctx, log, plan.Recovery, plan.view.findLastEntry(plan.Survivor),
 		func(state *catalog.State) error {
 			return cmp.Or(security.CheckRevocation(ctx, state), s.recheckPlan(ctx, state, plan))
 		})

@@ -13,7 +13,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/forcedrecovery"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -66,7 +66,7 @@ func (s *Service) planRecovery(
 	if log.ID == ids.CatalogLog && request.Confirm {
 		s.cluster.AcceptRestores(ctx, candidates)
 	}
-	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, cluster.DryRun{IsChosen: plan.isChosen}, recoveryTimeout)
+	offsets, err := s.cluster.Recovery.FindStoredOffsets(ctx, log.ID, candidates, forcedrecovery.DryRun{IsChosen: plan.isChosen}, recoveryTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +176,7 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 	}
 	// The last entry tells nothing about a store, and that of a chosen survivor may advance.
 	survivor := plan.Survivor.Node()
-	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, []ids.NodeID{survivor}, cluster.DryRun{}, recoveryTimeout)
+	offsets, err := s.cluster.Recovery.FindStoredOffsets(ctx, log.ID, []ids.NodeID{survivor}, forcedrecovery.DryRun{}, recoveryTimeout)
 	if err == nil && findEndOffset(offsets[survivor]) < min(plan.Offset, plan.endOffset) {
 		return errChanged
 	}

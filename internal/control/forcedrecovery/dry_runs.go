@@ -1,4 +1,4 @@
-package cluster
+package forcedrecovery
 
 // This file keeps the results of recoveries without confirmation, so that the confirmed one can be held to them.
 
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -16,12 +17,13 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
 const (
-	dryRunsFileName      = "dry-runs.json"
+	DryRunsFileName      = "dry-runs.json"
 	dryRunsFormatVersion = 1
 )
 
@@ -46,8 +48,8 @@ type dryRunsFile struct {
 	DryRuns []storedDryRun `json:"dry_runs"`
 }
 
-// dryRunTable has the last dry run for each log and value of IsChosen.
-type dryRunTable struct {
+// DryRunTable has the last dry run for each log and value of IsChosen.
+type DryRunTable struct {
 	mutex   sync.Mutex
 	entries []storedDryRun
 	// revision counts the changes of entries. savedRevision is its value at the start of the last finished save.
@@ -55,30 +57,30 @@ type dryRunTable struct {
 	changed                 wakeup.Signal
 }
 
-func (t *dryRunTable) isSaved() bool {
+func (t *DryRunTable) isSaved() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.savedRevision == t.revision
 }
 
-// updateDryRun returns the last dry run for the log of request, which is that of request if it has one. A full or hung
+// Update returns the last dry run for the log of request, which is that of request if it has one. A full or hung
 // disk must not prevent a recovery, so the dry run is then kept in memory only.
-func (s *session) updateDryRun(ctx context.Context, request *clusterv1.FindStoredOffsetRequest) DryRun {
+func (t *DryRunTable) Update(ctx context.Context, state *catalog.State, request *clusterv1.FindStoredOffsetRequest) DryRun {
 	log := ids.LogID(request.LogId)
 	requested := storedDryRun{
 		DryRun: DryRun{Offset: request.DryRunOffset, IsChosen: request.IsChosen},
-		Log:    log, RecoveryCount: s.Catalog().CountRecoveries(log),
+		Log:    log, RecoveryCount: state.CountRecoveries(log),
 	}
 	if len(request.DryRunNodes) == 0 {
-		return s.dryRuns.findEntry(requested)
+		return t.findEntry(requested)
 	}
 	for _, name := range request.DryRunNodes {
 		requested.NodeNames = append(requested.NodeNames, strings.Clone(name)) // A decoded name aliases its request.
 	}
-	s.dryRuns.putEntry(requested, s.Catalog())
+	t.putEntry(requested, state)
 	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
 	defer cancel()
-	_ = s.dryRuns.changed.WaitUntil(ctx, s.dryRuns.isSaved)
+	_ = t.changed.WaitUntil(ctx, t.isSaved)
 	return requested.DryRun
 }
 
@@ -87,7 +89,7 @@ func (d storedDryRun) hasSameKey(other storedDryRun) bool {
 }
 
 // findEntry returns the dry run with the key of requested, or the zero value.
-func (t *dryRunTable) findEntry(requested storedDryRun) DryRun {
+func (t *DryRunTable) findEntry(requested storedDryRun) DryRun {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if index := slices.IndexFunc(t.entries, requested.hasSameKey); index >= 0 {
@@ -97,7 +99,7 @@ func (t *dryRunTable) findEntry(requested storedDryRun) DryRun {
 }
 
 // putEntry also removes the entries whose logs state has recovered or deleted since.
-func (t *dryRunTable) putEntry(added storedDryRun, state *catalog.State) {
+func (t *DryRunTable) putEntry(added storedDryRun, state *catalog.State) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.entries = append(slices.DeleteFunc(t.entries, func(entry storedDryRun) bool {
@@ -107,9 +109,9 @@ func (t *dryRunTable) putEntry(added storedDryRun, state *catalog.State) {
 	t.changed.Broadcast()
 }
 
-// loadDryRuns must precede every other use of s.dryRuns.
-func (s *session) loadDryRuns() error {
-	data, err := vfs.ReadFile(s.config.Node.FS, s.directory.JoinPath(dryRunsFileName))
+// Load must precede every other use of the table.
+func (t *DryRunTable) Load(fileSystem vfs.FS, directory *datadir.Directory) error {
+	data, err := vfs.ReadFile(fileSystem, directory.JoinPath(DryRunsFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -122,28 +124,26 @@ func (s *session) loadDryRuns() error {
 	if file.Version != dryRunsFormatVersion {
 		return fmt.Errorf("unknown format version %d, expected %d", file.Version, dryRunsFormatVersion)
 	}
-	s.dryRuns.entries = file.DryRuns
+	t.entries = file.DryRuns
 	return nil
 }
 
-// saveDryRuns writes s.dryRuns after each change.
-func (s *session) saveDryRuns(ctx context.Context) error {
-	table := &s.dryRuns
-	for table.changed.WaitUntil(ctx, func() bool { return !table.isSaved() }) == nil {
-		table.mutex.Lock()
-		revision := table.revision
-		data, err := json.Marshal(dryRunsFile{Version: dryRunsFormatVersion, DryRuns: table.entries})
-		table.mutex.Unlock()
+// SaveChanges writes the table after each change, until ctx ends.
+func (t *DryRunTable) SaveChanges(ctx context.Context, fileSystem vfs.FS, directory *datadir.Directory, logger *slog.Logger) {
+	for t.changed.WaitUntil(ctx, func() bool { return !t.isSaved() }) == nil {
+		t.mutex.Lock()
+		revision := t.revision
+		data, err := json.Marshal(dryRunsFile{Version: dryRunsFormatVersion, DryRuns: t.entries})
+		t.mutex.Unlock()
 		if err == nil {
-			err = vfs.WriteFileAtomic(s.config.Node.FS, s.directory.JoinPath(dryRunsFileName), data)
+			err = vfs.WriteFileAtomic(fileSystem, directory.JoinPath(DryRunsFileName), data)
 		}
 		if err != nil {
-			s.logger.Warn("cannot save the dry run of a recovery; a restart forgets it", "error", err)
+			logger.Warn("cannot save the dry run of a recovery; a restart forgets it", "error", err)
 		}
-		table.mutex.Lock()
-		table.savedRevision = revision
-		table.mutex.Unlock()
-		table.changed.Broadcast()
+		t.mutex.Lock()
+		t.savedRevision = revision
+		t.mutex.Unlock()
+		t.changed.Broadcast()
 	}
-	return nil
 }
