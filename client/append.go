@@ -42,8 +42,8 @@ type Batch struct {
 	// IdempotencyKey, if not empty, makes a repeat within the log's idempotency window return the
 	// original offset, whichever process sends it.
 	IdempotencyKey string
-	// ExpectedOffset, if not nil, makes the append fail with ErrConditionFailed unless its first record
-	// gets this offset.
+	// ExpectedOffset, if not nil, makes the append fail with ErrConditionFailed unless the log ends at
+	// this offset.
 	ExpectedOffset *uint64
 }
 

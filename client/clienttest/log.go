@@ -139,5 +139,5 @@ func (l *logState) describeCursor(name string) *weirv1.Cursor {
 	if !found {
 		return nil
 	}
-	return &weirv1.Cursor{Name: name, Offset: offset, LagRecords: sequencer.Gaps(l.sequencer.Gaps()).CountRecords(offset, l.getEndOffset())}
+	return &weirv1.Cursor{Name: name, Offset: offset, LagRecords: l.sequencer.Gaps().CountRecords(offset, l.getEndOffset())}
 }

@@ -284,8 +284,10 @@ type ReplicaStatus struct {
 	HasDamage bool `protobuf:"varint,28,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	// Set on a leader: the replica_id of each other voter that it replicates to, and whose disk is neither full nor hung.
 	WritableFollowerIds []uint64 `protobuf:"varint,29,rep,packed,name=writable_follower_ids,json=writableFollowerIds,proto3" json:"writable_follower_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The offsets below next_offset that the log has skipped.
+	Gaps          []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -521,6 +523,66 @@ func (x *ReplicaStatus) GetWritableFollowerIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetGaps() []*OffsetRange {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// OffsetRange is the offsets from start up to, and not including, end.
+type OffsetRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OffsetRange) Reset() {
+	*x = OffsetRange{}
+	mi := &file_weir_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OffsetRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OffsetRange) ProtoMessage() {}
+
+func (x *OffsetRange) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
+func (*OffsetRange) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OffsetRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *OffsetRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Recovery is the progress of a snapshot transfer.
 type Recovery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -540,7 +602,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_weir_v1_admin_proto_msgTypes[3]
+	mi := &file_weir_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +614,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[3]
+	mi := &file_weir_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +627,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Recovery) GetLog() string {
@@ -643,7 +705,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_weir_v1_admin_proto_msgTypes[4]
+	mi := &file_weir_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +717,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[4]
+	mi := &file_weir_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +730,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetName() string {
@@ -782,7 +844,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[5]
+	mi := &file_weir_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +856,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[5]
+	mi := &file_weir_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +869,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1018,7 +1080,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	mi := &file_weir_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1092,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	mi := &file_weir_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1105,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -1106,7 +1168,7 @@ type CreateLogsRequest struct {
 
 func (x *CreateLogsRequest) Reset() {
 	*x = CreateLogsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[7]
+	mi := &file_weir_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1180,7 @@ func (x *CreateLogsRequest) String() string {
 func (*CreateLogsRequest) ProtoMessage() {}
 
 func (x *CreateLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[7]
+	mi := &file_weir_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1193,7 @@ func (x *CreateLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLogsRequest.ProtoReflect.Descriptor instead.
 func (*CreateLogsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateLogsRequest) GetNames() []string {
@@ -1185,7 +1247,7 @@ type CreateLogsResponse struct {
 
 func (x *CreateLogsResponse) Reset() {
 	*x = CreateLogsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[8]
+	mi := &file_weir_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1259,7 @@ func (x *CreateLogsResponse) String() string {
 func (*CreateLogsResponse) ProtoMessage() {}
 
 func (x *CreateLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[8]
+	mi := &file_weir_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1272,7 @@ func (x *CreateLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLogsResponse.ProtoReflect.Descriptor instead.
 func (*CreateLogsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateLogsResponse) GetCreatedCount() uint32 {
@@ -1236,7 +1298,7 @@ type DeleteLogRequest struct {
 
 func (x *DeleteLogRequest) Reset() {
 	*x = DeleteLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[9]
+	mi := &file_weir_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1310,7 @@ func (x *DeleteLogRequest) String() string {
 func (*DeleteLogRequest) ProtoMessage() {}
 
 func (x *DeleteLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[9]
+	mi := &file_weir_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1323,7 @@ func (x *DeleteLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLogRequest.ProtoReflect.Descriptor instead.
 func (*DeleteLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteLogRequest) GetName() string {
@@ -1300,7 +1362,7 @@ type DeleteLogResponse struct {
 
 func (x *DeleteLogResponse) Reset() {
 	*x = DeleteLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[10]
+	mi := &file_weir_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1374,7 @@ func (x *DeleteLogResponse) String() string {
 func (*DeleteLogResponse) ProtoMessage() {}
 
 func (x *DeleteLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[10]
+	mi := &file_weir_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1387,7 @@ func (x *DeleteLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLogResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ListLogsRequest struct {
@@ -1340,7 +1402,7 @@ type ListLogsRequest struct {
 
 func (x *ListLogsRequest) Reset() {
 	*x = ListLogsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[11]
+	mi := &file_weir_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1414,7 @@ func (x *ListLogsRequest) String() string {
 func (*ListLogsRequest) ProtoMessage() {}
 
 func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[11]
+	mi := &file_weir_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1427,7 @@ func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLogsRequest.ProtoReflect.Descriptor instead.
 func (*ListLogsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListLogsRequest) GetPrefix() string {
@@ -1400,7 +1462,7 @@ type ListLogsResponse struct {
 
 func (x *ListLogsResponse) Reset() {
 	*x = ListLogsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[12]
+	mi := &file_weir_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1474,7 @@ func (x *ListLogsResponse) String() string {
 func (*ListLogsResponse) ProtoMessage() {}
 
 func (x *ListLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[12]
+	mi := &file_weir_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1487,7 @@ func (x *ListLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLogsResponse.ProtoReflect.Descriptor instead.
 func (*ListLogsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListLogsResponse) GetLogs() []*Log {
@@ -1451,7 +1513,7 @@ type DescribeLogRequest struct {
 
 func (x *DescribeLogRequest) Reset() {
 	*x = DescribeLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[13]
+	mi := &file_weir_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1525,7 @@ func (x *DescribeLogRequest) String() string {
 func (*DescribeLogRequest) ProtoMessage() {}
 
 func (x *DescribeLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[13]
+	mi := &file_weir_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1538,7 @@ func (x *DescribeLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLogRequest.ProtoReflect.Descriptor instead.
 func (*DescribeLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeLogRequest) GetName() string {
@@ -1509,7 +1571,7 @@ type DescribeLogResponse struct {
 
 func (x *DescribeLogResponse) Reset() {
 	*x = DescribeLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[14]
+	mi := &file_weir_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1583,7 @@ func (x *DescribeLogResponse) String() string {
 func (*DescribeLogResponse) ProtoMessage() {}
 
 func (x *DescribeLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[14]
+	mi := &file_weir_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1596,7 @@ func (x *DescribeLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLogResponse.ProtoReflect.Descriptor instead.
 func (*DescribeLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeLogResponse) GetName() string {
@@ -1637,7 +1699,7 @@ type UpdateLogRequest struct {
 
 func (x *UpdateLogRequest) Reset() {
 	*x = UpdateLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[15]
+	mi := &file_weir_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1711,7 @@ func (x *UpdateLogRequest) String() string {
 func (*UpdateLogRequest) ProtoMessage() {}
 
 func (x *UpdateLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[15]
+	mi := &file_weir_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1724,7 @@ func (x *UpdateLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLogRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateLogRequest) GetName() string {
@@ -1736,7 +1798,7 @@ type UpdateLogResponse struct {
 
 func (x *UpdateLogResponse) Reset() {
 	*x = UpdateLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[16]
+	mi := &file_weir_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1810,7 @@ func (x *UpdateLogResponse) String() string {
 func (*UpdateLogResponse) ProtoMessage() {}
 
 func (x *UpdateLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[16]
+	mi := &file_weir_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1823,7 @@ func (x *UpdateLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLogResponse.ProtoReflect.Descriptor instead.
 func (*UpdateLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type MoveReplicaRequest struct {
@@ -1775,7 +1837,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[17]
+	mi := &file_weir_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1849,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[17]
+	mi := &file_weir_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1862,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveReplicaRequest) GetLog() string {
@@ -1832,7 +1894,7 @@ type MoveReplicaResponse struct {
 
 func (x *MoveReplicaResponse) Reset() {
 	*x = MoveReplicaResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[18]
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1906,7 @@ func (x *MoveReplicaResponse) String() string {
 func (*MoveReplicaResponse) ProtoMessage() {}
 
 func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[18]
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1919,7 @@ func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaResponse.ProtoReflect.Descriptor instead.
 func (*MoveReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type TransferLeaderRequest struct {
@@ -1870,7 +1932,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1944,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1957,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeaderRequest) GetLog() string {
@@ -1920,7 +1982,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1994,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2007,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type RecoverLogRequest struct {
@@ -1961,7 +2023,7 @@ type RecoverLogRequest struct {
 
 func (x *RecoverLogRequest) Reset() {
 	*x = RecoverLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2035,7 @@ func (x *RecoverLogRequest) String() string {
 func (*RecoverLogRequest) ProtoMessage() {}
 
 func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2048,7 @@ func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverLogRequest) GetLog() string {
@@ -2030,7 +2092,7 @@ type RecoverLogResponse struct {
 
 func (x *RecoverLogResponse) Reset() {
 	*x = RecoverLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2104,7 @@ func (x *RecoverLogResponse) String() string {
 func (*RecoverLogResponse) ProtoMessage() {}
 
 func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2117,7 @@ func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverLogResponse) GetNode() string {
@@ -2113,7 +2175,7 @@ type RestoredLog struct {
 
 func (x *RestoredLog) Reset() {
 	*x = RestoredLog{}
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2187,7 @@ func (x *RestoredLog) String() string {
 func (*RestoredLog) ProtoMessage() {}
 
 func (x *RestoredLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2200,7 @@ func (x *RestoredLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
 func (*RestoredLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoredLog) GetLog() string {
@@ -2177,14 +2239,16 @@ type Archive struct {
 	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	NextOffset  uint64 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// Why the archive cannot be read, if its manifest is damaged.
-	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	// The offsets from first_offset to next_offset that the log has skipped. No record is missing there.
+	SkippedOffsetCount uint64 `protobuf:"varint,9,opt,name=skipped_offset_count,json=skippedOffsetCount,proto3" json:"skipped_offset_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2260,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2273,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Archive) GetId() string {
@@ -2268,6 +2332,13 @@ func (x *Archive) GetError() string {
 	return ""
 }
 
+func (x *Archive) GetSkippedOffsetCount() uint64 {
+	if x != nil {
+		return x.SkippedOffsetCount
+	}
+	return 0
+}
+
 type ReadArchiveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2283,7 +2354,7 @@ type ReadArchiveRequest struct {
 
 func (x *ReadArchiveRequest) Reset() {
 	*x = ReadArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2366,7 @@ func (x *ReadArchiveRequest) String() string {
 func (*ReadArchiveRequest) ProtoMessage() {}
 
 func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2379,7 @@ func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadArchiveRequest) GetNode() string {
@@ -2355,7 +2426,7 @@ type ReadArchiveResponse struct {
 
 func (x *ReadArchiveResponse) Reset() {
 	*x = ReadArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2438,7 @@ func (x *ReadArchiveResponse) String() string {
 func (*ReadArchiveResponse) ProtoMessage() {}
 
 func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2451,7 @@ func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
@@ -2421,7 +2492,7 @@ type DeleteArchiveRequest struct {
 
 func (x *DeleteArchiveRequest) Reset() {
 	*x = DeleteArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2504,7 @@ func (x *DeleteArchiveRequest) String() string {
 func (*DeleteArchiveRequest) ProtoMessage() {}
 
 func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2517,7 @@ func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeleteArchiveRequest) GetNode() string {
@@ -2471,7 +2542,7 @@ type DeleteArchiveResponse struct {
 
 func (x *DeleteArchiveResponse) Reset() {
 	*x = DeleteArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2554,7 @@ func (x *DeleteArchiveResponse) String() string {
 func (*DeleteArchiveResponse) ProtoMessage() {}
 
 func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2567,7 @@ func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type GetStatusRequest struct {
@@ -2509,7 +2580,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2592,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2605,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusRequest) GetLogSearch() string {
@@ -2561,7 +2632,7 @@ type AppendSummary struct {
 
 func (x *AppendSummary) Reset() {
 	*x = AppendSummary{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2644,7 @@ func (x *AppendSummary) String() string {
 func (*AppendSummary) ProtoMessage() {}
 
 func (x *AppendSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2657,7 @@ func (x *AppendSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
 func (*AppendSummary) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
@@ -2636,7 +2707,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2719,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2732,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogStatus) GetName() string {
@@ -2745,7 +2816,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2828,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2841,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2882,7 +2953,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2965,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2978,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -2936,7 +3007,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3019,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3032,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -2995,7 +3066,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3078,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3091,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -3040,7 +3111,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3123,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3136,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -3092,7 +3163,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3175,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3188,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -3148,7 +3219,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3231,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3244,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3216,7 +3287,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3299,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3312,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3274,7 +3345,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3357,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3370,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3319,7 +3390,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3402,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3415,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3378,7 +3449,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3461,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3474,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3493,7 +3564,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3576,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3589,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3543,7 +3614,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3626,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3639,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type ClearFaultsRequest struct {
@@ -3580,7 +3651,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3663,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3676,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3623,7 +3694,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3706,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3719,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type InjectPowerLossRequest struct {
@@ -3660,7 +3731,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3743,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3756,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -3703,7 +3774,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3786,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3799,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type InitClusterRequest struct {
@@ -3739,7 +3810,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3822,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3835,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type InitClusterResponse struct {
@@ -3778,7 +3849,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3861,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3874,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3828,7 +3899,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3911,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3924,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type ListNodesResponse struct {
@@ -3865,7 +3936,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3948,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +3961,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3911,7 +3982,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +3994,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4007,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3961,7 +4032,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4044,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4057,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type DecommissionNodeRequest struct {
@@ -3998,7 +4069,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4081,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4094,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -4041,7 +4112,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4124,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4137,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -4080,7 +4151,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4163,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4176,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Grant) GetRight() Right {
@@ -4132,7 +4203,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4215,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4228,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Token) GetName() string {
@@ -4184,7 +4255,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4267,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4280,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4236,7 +4307,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4319,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4332,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4279,7 +4350,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4362,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4375,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 type ListTokensResponse struct {
@@ -4316,7 +4387,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4399,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4412,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4360,7 +4431,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4443,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4456,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4406,7 +4477,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4489,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4502,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -4457,7 +4528,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xd2\a\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xfc\a\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4495,7 +4566,11 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"stallCause\x12\x1d\n" +
 	"\n" +
 	"has_damage\x18\x1c \x01(\bR\thasDamage\x122\n" +
-	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\"\x9d\x02\n" +
+	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\x12(\n" +
+	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\"5\n" +
+	"\vOffsetRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
@@ -4637,7 +4712,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\bR\trecovered\x12\x1f\n" +
 	"\vnext_offset\x18\x03 \x01(\x04R\n" +
-	"nextOffset\"\xc6\x01\n" +
+	"nextOffset\"\xf8\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
@@ -4647,7 +4722,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\a \x01(\x04R\n" +
 	"nextOffset\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\"{\n" +
+	"\x05error\x18\b \x01(\tR\x05error\x120\n" +
+	"\x14skipped_offset_count\x18\t \x01(\x04R\x12skippedOffsetCount\"{\n" +
 	"\x12ReadArchiveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4851,160 +4927,162 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
 	(*Log)(nil),                      // 2: weir.v1.Log
 	(*ReplicaStatus)(nil),            // 3: weir.v1.ReplicaStatus
-	(*Recovery)(nil),                 // 4: weir.v1.Recovery
-	(*Node)(nil),                     // 5: weir.v1.Node
-	(*NodeStatus)(nil),               // 6: weir.v1.NodeStatus
-	(*Problem)(nil),                  // 7: weir.v1.Problem
-	(*CreateLogsRequest)(nil),        // 8: weir.v1.CreateLogsRequest
-	(*CreateLogsResponse)(nil),       // 9: weir.v1.CreateLogsResponse
-	(*DeleteLogRequest)(nil),         // 10: weir.v1.DeleteLogRequest
-	(*DeleteLogResponse)(nil),        // 11: weir.v1.DeleteLogResponse
-	(*ListLogsRequest)(nil),          // 12: weir.v1.ListLogsRequest
-	(*ListLogsResponse)(nil),         // 13: weir.v1.ListLogsResponse
-	(*DescribeLogRequest)(nil),       // 14: weir.v1.DescribeLogRequest
-	(*DescribeLogResponse)(nil),      // 15: weir.v1.DescribeLogResponse
-	(*UpdateLogRequest)(nil),         // 16: weir.v1.UpdateLogRequest
-	(*UpdateLogResponse)(nil),        // 17: weir.v1.UpdateLogResponse
-	(*MoveReplicaRequest)(nil),       // 18: weir.v1.MoveReplicaRequest
-	(*MoveReplicaResponse)(nil),      // 19: weir.v1.MoveReplicaResponse
-	(*TransferLeaderRequest)(nil),    // 20: weir.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 21: weir.v1.TransferLeaderResponse
-	(*RecoverLogRequest)(nil),        // 22: weir.v1.RecoverLogRequest
-	(*RecoverLogResponse)(nil),       // 23: weir.v1.RecoverLogResponse
-	(*RestoredLog)(nil),              // 24: weir.v1.RestoredLog
-	(*Archive)(nil),                  // 25: weir.v1.Archive
-	(*ReadArchiveRequest)(nil),       // 26: weir.v1.ReadArchiveRequest
-	(*ReadArchiveResponse)(nil),      // 27: weir.v1.ReadArchiveResponse
-	(*DeleteArchiveRequest)(nil),     // 28: weir.v1.DeleteArchiveRequest
-	(*DeleteArchiveResponse)(nil),    // 29: weir.v1.DeleteArchiveResponse
-	(*GetStatusRequest)(nil),         // 30: weir.v1.GetStatusRequest
-	(*AppendSummary)(nil),            // 31: weir.v1.AppendSummary
-	(*LogStatus)(nil),                // 32: weir.v1.LogStatus
-	(*GetStatusResponse)(nil),        // 33: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 34: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 35: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 36: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 37: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 38: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 39: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 40: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 41: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 42: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 43: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 44: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 45: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 46: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 47: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 48: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 49: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 50: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 51: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 52: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 53: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 54: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 55: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 56: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 57: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 58: weir.v1.Grant
-	(*Token)(nil),                    // 59: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 60: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 61: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 62: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 63: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 64: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 65: weir.v1.RevokeTokenResponse
-	nil,                              // 66: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 67: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 68: weir.v1.AppendOutcomes
+	(*OffsetRange)(nil),              // 4: weir.v1.OffsetRange
+	(*Recovery)(nil),                 // 5: weir.v1.Recovery
+	(*Node)(nil),                     // 6: weir.v1.Node
+	(*NodeStatus)(nil),               // 7: weir.v1.NodeStatus
+	(*Problem)(nil),                  // 8: weir.v1.Problem
+	(*CreateLogsRequest)(nil),        // 9: weir.v1.CreateLogsRequest
+	(*CreateLogsResponse)(nil),       // 10: weir.v1.CreateLogsResponse
+	(*DeleteLogRequest)(nil),         // 11: weir.v1.DeleteLogRequest
+	(*DeleteLogResponse)(nil),        // 12: weir.v1.DeleteLogResponse
+	(*ListLogsRequest)(nil),          // 13: weir.v1.ListLogsRequest
+	(*ListLogsResponse)(nil),         // 14: weir.v1.ListLogsResponse
+	(*DescribeLogRequest)(nil),       // 15: weir.v1.DescribeLogRequest
+	(*DescribeLogResponse)(nil),      // 16: weir.v1.DescribeLogResponse
+	(*UpdateLogRequest)(nil),         // 17: weir.v1.UpdateLogRequest
+	(*UpdateLogResponse)(nil),        // 18: weir.v1.UpdateLogResponse
+	(*MoveReplicaRequest)(nil),       // 19: weir.v1.MoveReplicaRequest
+	(*MoveReplicaResponse)(nil),      // 20: weir.v1.MoveReplicaResponse
+	(*TransferLeaderRequest)(nil),    // 21: weir.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 22: weir.v1.TransferLeaderResponse
+	(*RecoverLogRequest)(nil),        // 23: weir.v1.RecoverLogRequest
+	(*RecoverLogResponse)(nil),       // 24: weir.v1.RecoverLogResponse
+	(*RestoredLog)(nil),              // 25: weir.v1.RestoredLog
+	(*Archive)(nil),                  // 26: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 27: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 28: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 29: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 30: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 31: weir.v1.GetStatusRequest
+	(*AppendSummary)(nil),            // 32: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 33: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 34: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 35: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 36: weir.v1.GetNodeStatusResponse
+	(*VerifyRequest)(nil),            // 37: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 38: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 39: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 40: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 41: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 42: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 43: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 44: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 45: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 46: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 47: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 48: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 49: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 50: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 51: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 52: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 53: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 54: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 55: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 56: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 57: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 58: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 59: weir.v1.Grant
+	(*Token)(nil),                    // 60: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 61: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 62: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 63: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 64: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 65: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 66: weir.v1.RevokeTokenResponse
+	nil,                              // 67: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 68: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 69: weir.v1.AppendOutcomes
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
-	4,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
-	5,  // 2: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	25, // 3: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
-	1,  // 4: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 5: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 6: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 7: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	24, // 8: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
-	67, // 9: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	66, // 10: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	6,  // 11: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	7,  // 12: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	4,  // 13: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	31, // 14: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	32, // 15: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	6,  // 16: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 17: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	68, // 18: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	38, // 19: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	39, // 20: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	40, // 21: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	43, // 22: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	5,  // 23: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 24: weir.v1.Grant.right:type_name -> weir.v1.Right
-	58, // 25: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	58, // 26: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	59, // 27: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	8,  // 28: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	10, // 29: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	12, // 30: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	14, // 31: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	16, // 32: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	18, // 33: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	20, // 34: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	22, // 35: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	26, // 36: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	28, // 37: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	30, // 38: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	34, // 39: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	36, // 40: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	41, // 41: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	44, // 42: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	46, // 43: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	48, // 44: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	50, // 45: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	52, // 46: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	54, // 47: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	56, // 48: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	60, // 49: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	62, // 50: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	64, // 51: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	9,  // 52: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	11, // 53: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	13, // 54: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	15, // 55: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	17, // 56: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	19, // 57: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	21, // 58: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	23, // 59: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	27, // 60: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	29, // 61: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	33, // 62: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	35, // 63: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	37, // 64: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	42, // 65: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	45, // 66: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	47, // 67: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	49, // 68: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	51, // 69: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	53, // 70: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	55, // 71: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	57, // 72: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	61, // 73: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	63, // 74: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	65, // 75: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	52, // [52:76] is the sub-list for method output_type
-	28, // [28:52] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
+	4,  // 2: weir.v1.ReplicaStatus.gaps:type_name -> weir.v1.OffsetRange
+	6,  // 3: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
+	26, // 4: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	1,  // 5: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 6: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 7: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 8: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	25, // 9: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	68, // 10: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	67, // 11: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	7,  // 12: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	8,  // 13: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	5,  // 14: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	32, // 15: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	33, // 16: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	7,  // 17: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 18: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	69, // 19: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	39, // 20: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	40, // 21: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	41, // 22: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	44, // 23: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 24: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 25: weir.v1.Grant.right:type_name -> weir.v1.Right
+	59, // 26: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	59, // 27: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	60, // 28: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	9,  // 29: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	11, // 30: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	13, // 31: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	15, // 32: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	17, // 33: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	19, // 34: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	21, // 35: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	23, // 36: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	27, // 37: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	29, // 38: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	31, // 39: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	35, // 40: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	37, // 41: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	42, // 42: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	45, // 43: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	47, // 44: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	49, // 45: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	51, // 46: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	53, // 47: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	55, // 48: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	57, // 49: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	61, // 50: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	63, // 51: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	65, // 52: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	10, // 53: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	12, // 54: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	14, // 55: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	16, // 56: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	18, // 57: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	20, // 58: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	22, // 59: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	24, // 60: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	28, // 61: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	30, // 62: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	34, // 63: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	36, // 64: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	38, // 65: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	43, // 66: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	46, // 67: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	48, // 68: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	50, // 69: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	52, // 70: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	54, // 71: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	56, // 72: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	58, // 73: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	62, // 74: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	64, // 75: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	66, // 76: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	53, // [53:77] is the sub-list for method output_type
+	29, // [29:53] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -5013,18 +5091,18 @@ func file_weir_v1_admin_proto_init() {
 		return
 	}
 	file_weir_v1_log_proto_init()
-	file_weir_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[42].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

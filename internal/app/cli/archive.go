@@ -226,7 +226,7 @@ func newArchiveDeleteCommand(options *globalOptions) *cobra.Command {
 			}
 			if !*isConfirmed {
 				return fmt.Errorf("deleting archive %s destroys %d records of log %q: repeat the command with --yes to confirm",
-					found.Id, found.NextOffset-found.FirstOffset, found.Log)
+					found.Id, found.NextOffset-found.FirstOffset-found.SkippedOffsetCount, found.Log)
 			}
 			_, err = service.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: found.Node, Id: found.Id})
 			if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/admin"
@@ -110,34 +111,34 @@ func (damagedTailSource) MoveStores(ids.LogID, string) error { return nil }
 
 func (s damagedTailSource) ExtractRecords(
 	log ids.LogID, destination *store.Directory,
-) (extents map[uint64]store.Extent, cursors map[string]uint64, err error) {
+) (extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error) {
 	chunk := buildChunk(0)
 	records := record.Append(nil, record.Record{Value: bytes.Repeat([]byte("x"), s.lastValueBytes)})
 	frames, _ := store.AppendFrame(chunk.Frames, chunk.End, store.Batch{RecordCount: 1, Records: records})
 	opened, err := destination.Open(store.Name{Log: log}, store.Extent{})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	_, err = opened.Write(store.Chunk{Frames: frames})
 	err = errors.Join(err, opened.Sync())
 	opened.Close()
 	file, openErr := s.fs.Open(fmt.Sprintf("/archives/%s/%x-0-0-0-0-0.seg", archive.FormatID(log, 0), uint64(log)), vfs.ReadWrite)
 	if err := errors.Join(err, openErr); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if err := errors.Join(s.damage(file, int64(chunk.End.Byte)), file.Close()); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	opened, err = destination.Open(store.Name{Log: log}, store.Extent{})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	defer opened.Close()
 	extents = map[uint64]store.Extent{0: opened.Extent()}
 	if s.hasWAL {
 		extents[store.ReplayedGeneration] = store.Extent{Start: extents[0].End, End: extents[0].End}
 	}
-	return extents, nil, nil
+	return extents, nil, nil, nil
 }
 
 func TestArchiveExportReportsAnUnreadableTail(t *testing.T) {

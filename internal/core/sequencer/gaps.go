@@ -1,8 +1,11 @@
 package sequencer
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// Gaps is a result of State.Gaps.
+// Gaps is a list of gaps in offset order.
 type Gaps []Gap
 
 // IsInside reports whether offset lies in a gap, and is not the end of the record before that gap.
@@ -29,4 +32,11 @@ func (gaps Gaps) CountRecords(start, end uint64) uint64 {
 		}
 	}
 	return count
+}
+
+// Merge returns the gaps of both lists, which describe one history, in offset order.
+func (gaps Gaps) Merge(others Gaps) Gaps {
+	merged := slices.Concat(gaps, others)
+	slices.SortStableFunc(merged, func(a, b Gap) int { return cmp.Compare(a.End, b.End) })
+	return slices.CompactFunc(merged, func(a, b Gap) bool { return a.End == b.End })
 }

@@ -14,7 +14,7 @@ type historyState struct {
 	// minOffset is the lowest offset that the next stored append can get.
 	minOffset uint64
 	// gaps are in offset order, and none ends below the log's first offset. An element never changes.
-	gaps []Gap
+	gaps Gaps
 }
 
 // Gap is a range [Start, End) of offsets that no record has, between the records of two histories.
@@ -42,7 +42,7 @@ func (s *logState) HistoryNonce() uint64 { return s.history.nonce }
 func (s *logState) MinOffset() uint64 { return s.history.minOffset }
 
 // Gaps returns the gaps before and between the retained records, in offset order. The caller may keep the slice, but not modify it.
-func (s *logState) Gaps() []Gap { return s.history.gaps }
+func (s *logState) Gaps() Gaps { return s.history.gaps }
 
 // beginHistory executes CommandBeginHistory. A leader whose sequencer lags may repeat it, which begins no further history.
 func (s *logState) beginHistory(term uint64, body []byte) {
@@ -94,9 +94,4 @@ func (h *historyState) dropGapsBefore(firstOffset uint64) {
 	for len(h.gaps) > 0 && h.gaps[0].End < firstOffset {
 		h.gaps = h.gaps[1:]
 	}
-}
-
-// isInsideGap reports whether offset is neither the start nor the end of the gap that has it.
-func (h *historyState) isInsideGap(offset uint64) bool {
-	return slices.ContainsFunc(h.gaps, func(gap Gap) bool { return gap.Start < offset && offset < gap.End })
 }

@@ -22,6 +22,8 @@ type StoredRecords struct {
 	MayHaveRecordProducers bool
 	// MayHaveKeyExtension means that a CommandExtendKeys may have been executed. It needs state version 3.
 	MayHaveKeyExtension bool
+	// Gaps are those between the offsets of the frames.
+	Gaps Gaps
 	// Earlier is nil, or the state after some of the records. The result takes over its cursors and what it knows of keys.
 	Earlier *AppliedState
 
@@ -80,7 +82,8 @@ func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logSta
 	s.producers.recordProducers.future = futureProducers{isEnabled: true, salvagedID: s.producers.recordProducers.evictedID}
 	s.logTime = max(records.LogTime, earlier.logTime)
 	s.settings = Settings{KeyWindow: keyWindow}.ApplyDefaults()
-	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: earlier.history.gaps}
+	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: records.Gaps.Merge(earlier.history.gaps)}
+	s.firstOffset = s.history.gaps.Skip(s.firstOffset)
 	s.history.dropGapsBefore(s.firstOffset)
 	if records.IsSegmentOpen {
 		s.segment = segmentState{firstOffset: records.NextOffset, sizeBytes: frameHeaderBytes, timestamp: records.Timestamp}

@@ -118,7 +118,7 @@ func (s *logState) storeRecords(payload *Payload) Result {
 func (s *logState) executeCursorCommand(index uint64, payload *Payload) Result {
 	encodedName, metadata := payload.SplitCursor()
 	if len(encodedName) == 0 || len(encodedName) > MaxCursorNameBytes || len(metadata) > MaxCursorMetadataBytes ||
-		payload.ExpectedOffset > s.end.offset || s.history.isInsideGap(payload.ExpectedOffset) || (len(metadata) > 0 && !s.isUpgraded) {
+		payload.ExpectedOffset > s.end.offset || s.history.gaps.IsInside(payload.ExpectedOffset) || (len(metadata) > 0 && !s.isUpgraded) {
 		return Result{Outcome: OutcomeInvalid, Offset: s.end.offset}
 	}
 	name := string(encodedName)

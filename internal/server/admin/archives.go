@@ -25,7 +25,10 @@ func ListArchives(directory *archive.Directory, nodeName string) (archives []*we
 		converted := &weirv1.Archive{
 			Id: id, Node: nodeName, Log: manifest.LogName, LogId: uint64(manifest.Log), Cause: string(manifest.Cause),
 		}
-		converted.FirstOffset, converted.NextOffset = manifest.ComputeOffsets()
+		first, next := manifest.ComputeOffsets()
+		first = min(manifest.Gaps.Skip(first), next)
+		converted.FirstOffset, converted.NextOffset = first, next
+		converted.SkippedOffsetCount = next - first - manifest.Gaps.CountRecords(first, next)
 		if manifest.Err != nil {
 			converted.Error = manifest.Err.Error()
 		}
@@ -140,7 +143,7 @@ func (b *statusBuilder) addArchives(nodeName string, archives []*weirv1.Archive)
 	var recordCount uint64
 	for _, archived := range archives {
 		logs.add(&catalog.Log{Name: archived.Log})
-		recordCount += archived.NextOffset - archived.FirstOffset
+		recordCount += archived.NextOffset - archived.FirstOffset - archived.SkippedOffsetCount
 	}
 	if logs.count > 0 {
 		b.addProblem(severityWarning, "archived-records", nodeName, logs,

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -55,7 +56,11 @@ func (s *Service) describeRetentionLoss(
 		return unknownLoss
 	}
 	leader := view.leader
-	recordCount := leader.NextOffset - leader.FirstOffset
+	var gaps sequencer.Gaps
+	for _, gap := range leader.Gaps {
+		gaps = append(gaps, sequencer.Gap{Start: gap.Start, End: gap.End})
+	}
+	recordCount := gaps.CountRecords(leader.FirstOffset, leader.NextOffset)
 	sizeBytes := leader.StoredBytes + leader.CommittedBytes - min(leader.AppliedBytes, leader.CommittedBytes)
 	keptCount := recordCount
 	if limits.RetentionBytes != 0 && sizeBytes > limits.RetentionBytes {
@@ -67,7 +72,7 @@ func (s *Service) describeRetentionLoss(
 		if err != nil {
 			return unknownLoss
 		}
-		keptCount = min(keptCount, leader.NextOffset-min(firstKeptOffset, leader.NextOffset))
+		keptCount = min(keptCount, gaps.CountRecords(firstKeptOffset, leader.NextOffset))
 	}
 	if keptCount == recordCount {
 		return ""

@@ -105,6 +105,9 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 		StallCause: string(hosted.StallCause), HasDamage: hosted.HasDamage,
 	}
+	for _, gap := range hosted.Gaps {
+		status.Gaps = append(status.Gaps, &weirv1.OffsetRange{Start: gap.Start, End: gap.End})
+	}
 	if isUncertain(&hosted.Status) {
 		status.State = stateUncertain
 	}

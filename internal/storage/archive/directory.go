@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -32,7 +33,7 @@ var ErrNotFound = errors.New("archive not found")
 // Source holds the records of stopped replicas. engine.Engine implements it.
 type Source interface {
 	ExtractRecords(log ids.LogID, destination *store.Directory) (
-		extents map[uint64]store.Extent, cursors map[string]uint64, err error)
+		extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error)
 	MoveStores(log ids.LogID, destination string) error
 }
 
@@ -79,9 +80,13 @@ func (d *Directory) loadManifest(id string) (manifest Manifest) {
 }
 
 func (d *Directory) saveManifest(id string, manifest Manifest) error {
-	manifest.FormatVersion = manifestVersion
-	if !manifest.mayHaveRecords() || len(manifest.Cursors) == 0 {
-		manifest.FormatVersion, manifest.Cursors = 1, nil
+	switch {
+	case !manifest.mayHaveRecords() || len(manifest.Cursors)+len(manifest.Gaps) == 0:
+		manifest.FormatVersion, manifest.Cursors, manifest.Gaps = 1, nil, nil
+	case len(manifest.Gaps) == 0:
+		manifest.FormatVersion = 2 // v0.3.0 reads it.
+	default:
+		manifest.FormatVersion = manifestVersion
 	}
 	if err := vfs.WriteFileAtomic(d.fileSystem, d.getStorePath(id)+manifestSuffix, manifest.encode()); err != nil {
 		return err
@@ -183,7 +188,7 @@ func (d *Directory) extractRecords(id string, origin Origin, source Source) (Man
 		return manifest, err
 	}
 	defer stores.Close()
-	manifest.Extents, manifest.Cursors, err = source.ExtractRecords(origin.Log, stores)
+	manifest.Extents, manifest.Cursors, manifest.Gaps, err = source.ExtractRecords(origin.Log, stores)
 	return manifest, err
 }
 

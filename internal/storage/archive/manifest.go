@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// manifestVersion 2 adds Cursors.
-const manifestVersion = 2
+// manifestVersion 2 adds Cursors, and 3 adds Gaps.
+const manifestVersion = 3
 
 // Cause names the operation that removed a replica.
 type Cause string
@@ -43,6 +44,8 @@ type Manifest struct {
 	Extents map[uint64]store.Extent `json:"extents"`
 	// Cursors has the offsets of the replica's cursors after all its entries, by name.
 	Cursors map[string]uint64 `json:"cursors,omitempty"`
+	// Gaps has the offsets that the log has skipped. It is empty below cluster version 4.
+	Gaps sequencer.Gaps `json:"gaps,omitempty"`
 	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
 	Checksum uint32 `json:"checksum"`
 	// Err is why the file could not be loaded. All other fields are then zero.

@@ -62,30 +62,30 @@ func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
 
 // ExtractRecords closes log id, whose replica has stopped, and writes the records of its WAL entries, committed or
 // not, to a new store in destination. It returns the durable extent of that store and of the log's own, by generation,
-// and the cursors after those entries. It leaves the log's state on disk, so the call may be repeated.
+// and the cursors and gaps after those entries. It leaves the log's state on disk, so the call may be repeated.
 func (e *Engine) ExtractRecords(
 	id ids.LogID, destination *store.Directory,
-) (extents map[uint64]store.Extent, cursors map[string]uint64, err error) {
+) (extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error) {
 	if err := e.closeLog(id); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	state, err := e.loadDurableState(id)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	extents, keys, runs, err := e.syncClosedStores(id, &state)
+	extents, keys, runs, err := e.syncClosedStores(id, &state, &gaps)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	checkpointOffset := state.extent.End.Offset
 	name := store.Name{Log: id, Generation: replayedGeneration}
 	replayed, err := destination.Open(name, store.Extent{Start: state.extent.End, End: state.extent.End})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	defer replayed.Close()
 	if err := e.replayEntries(id, &state, keys, replayed); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	extents[replayedGeneration] = replayed.Extent()
 	// A power loss leaves runs whose records the WAL has too.
@@ -93,7 +93,7 @@ func (e *Engine) ExtractRecords(
 		return run.Start.Offset >= checkpointOffset && run.End.Offset <= state.extent.End.Offset
 	})
 	maps.Copy(extents, runs.Extents())
-	return extents, state.sequencer.Cursors(), errors.Join(runs.CopyTo(destination), replayed.Sync())
+	return extents, state.sequencer.Cursors(), gaps.Merge(state.sequencer.Gaps()), errors.Join(runs.CopyTo(destination), replayed.Sync())
 }
 
 // ListClosedLogs returns the logs that have files and are not open.
@@ -137,7 +137,9 @@ func (t *logTable) loadDurableState(id ids.LogID) (appliedState, error) {
 
 // syncClosedStores makes the stores of log id durable. It returns their extents by generation, the keys of state, and the
 // runs that those extents leave out.
-func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64]store.Extent, []sequencer.Key, Runs, error) {
+func (e *Engine) syncClosedStores(
+	id ids.LogID, state *appliedState, gaps *sequencer.Gaps,
+) (map[uint64]store.Extent, []sequencer.Key, Runs, error) {
 	extents := map[uint64]store.Extent{}
 	var keys []sequencer.Key
 	runs := Runs{}
@@ -165,6 +167,8 @@ func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64
 			keys = e.loadReadableKeys(state, opened)
 		}
 		extents[generation] = opened.Extent()
+		storedGaps, _ := findStoredGaps(opened) // They serve only to count the records.
+		*gaps = gaps.Merge(storedGaps)
 		err = e.syncStore(opened)
 		if err == nil {
 			err = runs.addRuns(opened, 0)

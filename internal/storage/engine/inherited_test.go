@@ -69,7 +69,7 @@ func TestExtractRecordsKeepsTheSegmentsAfterAGap(t *testing.T) {
 	destination, err := store.OpenDirectory(store.Options{FS: fs, Path: "/archive"})
 	require.NoError(t, err)
 	defer destination.Close()
-	extents, _, err := startNode(t, fs).ExtractRecords(testLog, destination)
+	extents, _, _, err := startNode(t, fs).ExtractRecords(testLog, destination)
 	require.NoError(t, err)
 	require.Equal(t, expected, listSegments(t, fs))
 	require.EqualValues(t, len(h.records), extents[0].End.Offset)

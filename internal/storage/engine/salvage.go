@@ -53,6 +53,10 @@ func (e *Engine) salvageState(source *store.Store, replayed *appliedState, index
 		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
 		records.FirstBytes = end.FirstTotalBytes
 	}
+	records.Gaps, err = findStoredGaps(source)
+	if err != nil {
+		return nil, err
+	}
 	if seal := end.LastSeal; seal != nil && seal.Index > replayed.index {
 		records.Earlier, err = sequencer.DecodeAppliedState(seal.SequencerState)
 		if err != nil {

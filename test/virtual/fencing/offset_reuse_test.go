@@ -14,6 +14,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -185,5 +186,81 @@ func TestRecoveredLogSkipsTheOffsetsOfItsLostRecords(t *testing.T) {
 		formerEnd := f.readPage(survivor, 0).EndOffset
 		f.removeLog(survivor, false)
 		f.requireSuccessor(survivor, formerEnd)
+	})
+}
+
+// createLogWithGaps returns the only holder of a recreated and recovered testLog with the records "a" and "b".
+func (f fixture) createLogWithGaps() (holder *virtual.Node) {
+	f.removeLog(f.Nodes[0], false)
+	f.createLog(f.Nodes[0], testLog, 1)
+	holder = f.FindLeader(testLog)
+	for _, value := range []string{"a", "b"} {
+		f.appendValues(holder, testLog, value)
+		time.Sleep(checkpointTime)
+		f.restartWithoutFiles(holder, "/wal/")
+		f.recoverLogs(holder, testLog)
+	}
+	return holder
+}
+
+func TestGapsSurviveTheLossOfTheWAL(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createLogWithGaps()
+		page := f.readPage(holder, 0)
+		require.Equal(t, []string{"a", "b"}, listValues(page.Records))
+		require.EqualValues(t, 2, page.FirstOffset)
+		require.EqualValues(t, 3, f.requireRefusal(holder, 4, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE).RecoveryOffset)
+	})
+}
+
+func TestRecordCountsLeaveOutGaps(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createLogWithGaps()
+		time.Sleep(time.Minute)
+		_, err := holder.Admin.UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(1000))})
+		require.ErrorContains(t, err, "about 2 of its 2 records")
+		f.removeLog(holder, true)
+		require.Contains(t, f.fetchStatus().String(), "has archived 2 records")
+		require.EqualValues(t, 2, f.listArchives()[0].FirstOffset)
+	})
+}
+
+func TestRetentionPassesGaps(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createLogWithGaps()
+		endOffset := f.readPage(holder, 0).EndOffset
+		request := &weirv1.UpdateLogRequest{
+			Name: testLog, RetentionMs: new(uint64(1000)), IdempotencyWindowMs: new(uint64(1000)), Confirm: true,
+		}
+		_, err := holder.Admin.UpdateLog(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute)
+		_, err = holder.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog, From: new(uint64(0))})
+		require.Equal(t, endOffset, weirv1.ExtractError(err).GetFirstOffset(), "err=%v", err)
+
+		// A consumer at the end has missed nothing, although the next record is now the log's first.
+		f.appendValues(holder, testLog, "c")
+		require.Equal(t, []string{"c"}, listValues(f.readPage(holder, endOffset).Records))
+		require.Greater(t, f.readPage(holder, endOffset).FirstOffset, endOffset)
+	})
+}
+
+func TestNameThatIsDeletedDuringAnUpgradeIsFreeOnlyAfterIt(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		f := fixture{Cluster: c, t: t}
+		f.lowerClusterVersion(ids.ClusterVersion3)
+		// The third node keeps the cluster version from rising.
+		f.Nodes[0].Start()
+		f.Nodes[1].Start()
+		time.Sleep(healTime)
+		f.createLog(f.Nodes[0], testLog, 1)
+		f.appendValues(f.Nodes[0], testLog, "former")
+		f.removeLog(f.Nodes[0], false)
+		_, err := f.Nodes[0].Admin.CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{testLog}})
+		require.ErrorContains(t, err, "would repeat the offsets")
+		require.Empty(t, f.listArchives())
+
+		f.Nodes[2].Start()
+		f.requireSuccessor(f.Nodes[0], 1)
 	})
 }

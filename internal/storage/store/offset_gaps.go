@@ -1,0 +1,30 @@
+package store
+
+// VisitOffsetGaps calls visit, in order, for each range [start, end) of offsets that a log's history has skipped. It is
+// for a log whose checkpoints are lost, and omits a gap whose frame is damaged.
+func (s *Store) VisitOffsetGaps(visit func(start, end uint64)) error {
+	extent := s.Extent()
+	for position := extent.Start; position.Byte < extent.End.Byte; {
+		v, err := s.getViewAt(position, extent.End)
+		if err != nil {
+			return err
+		}
+		// A gap follows offset 0, or is larger than any segment. A record takes at least one byte.
+		mayPrecedeGap := func(from Position) bool {
+			return from.Offset == 0 || v.end.Offset-from.Offset > v.end.Byte-from.Byte
+		}
+		if v.salt.hasVersion2() && mayPrecedeGap(position) {
+			err = s.scanIntactFrames(position, v.end, func(start Position, f frame) bool {
+				if f.kind() == kindRecords && f.offset() > start.Offset {
+					visit(start.Offset, f.offset())
+				}
+				return mayPrecedeGap(f.end(start))
+			})
+		}
+		if err != nil || v.end.Byte <= position.Byte {
+			return err
+		}
+		position = v.end
+	}
+	return nil
+}
