@@ -4,6 +4,7 @@ package reconciler
 // the records of a replica, and a move may delete them, only if the two agree.
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -42,7 +43,9 @@ func (r *reconciler) hasUndoneRecovery(state *catalog.State, log *catalog.Log, r
 			return true
 		}
 	}
-	generation := r.Node.FindRecoveryMark(log.ID, replica).Generation
+	// v0.2.0 wrote no mark, so its recoveries have only the ListedGeneration of a later start.
+	mark := r.Node.FindRecoveryMark(log.ID, replica)
+	generation := cmp.Or(mark.Generation, mark.ListedGeneration)
 	return generation != 0 && findRecoveryIndex(log, generation) < 0
 }
 

@@ -1,14 +1,18 @@
 package fencing
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -226,19 +230,46 @@ func TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy(t *testing.T) {
 	})
 }
 
+// restartWithoutRecoveryGenerations clears the generations in the node's recovery marks, which v0.2.0 did not write.
+func (f fixture) restartWithoutRecoveryGenerations(node *virtual.Node) {
+	const generationBytes = 8
+	node.Kill()
+	paths := node.Disk.ListFiles(virtual.DataDirectory)
+	metadataPath := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, "/wal/metadata") })]
+	opened, recovered, err := wal.Open(wal.Options{FS: node.Disk.Files(), Directory: filepath.Dir(metadataPath)})
+	require.NoError(f.t, err)
+	batch := wal.NewBatch()
+	for key, value := range recovered.Values {
+		if strings.HasPrefix(key, "recovery-v1.") {
+			batch.SetValue(key, append(make([]byte, generationBytes), value[generationBytes:]...))
+		}
+	}
+	require.False(f.t, batch.IsEmpty())
+	require.NoError(f.t, errors.Join(opened.Write(batch), opened.Close()))
+	node.Start()
+	time.Sleep(healTime)
+}
+
 func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		survivor := f.Nodes[2]
-		f.isolateAndRecover(survivor, catalogLog, testLog)
-		f.appendValues(survivor, testLog, "undone")
-		killNodes(f.Nodes[1:]...)
-		f.healPartition()
-		f.recoverLogs(f.Nodes[0], catalogLog)
-		f.Nodes[1].Start()
-		f.restartWithoutFiles(survivor, "/catalog")
-		require.Equal(t, [][]string{{"shared", "undone"}}, f.exportArchives(testLog))
-		f.deleteArchives()
-		f.requireValues(testLog, "shared")
-	})
+	for _, isFromVersion2 := range []bool{false, true} {
+		t.Run(fmt.Sprint("isFromVersion2=", isFromVersion2), func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				survivor := f.Nodes[2]
+				f.isolateAndRecover(survivor, catalogLog, testLog)
+				f.appendValues(survivor, testLog, "undone")
+				if isFromVersion2 {
+					f.restartWithoutRecoveryGenerations(survivor)
+				}
+				killNodes(f.Nodes[1:]...)
+				f.healPartition()
+				f.recoverLogs(f.Nodes[0], catalogLog)
+				f.Nodes[1].Start()
+				f.restartWithoutFiles(survivor, "/catalog")
+				require.Equal(t, [][]string{{"shared", "undone"}}, f.exportArchives(testLog))
+				f.deleteArchives()
+				f.requireValues(testLog, "shared")
+			})
+		})
+	}
 }
