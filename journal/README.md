@@ -146,7 +146,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
 - [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
 - [backups-4: v0.2.0 discards the WAL of a node that has been suspect](bug-backups-4-downgrade.md)
-- [backups-6: an earlier recovery beats a later one of a copy of v0.2.0 (open)](bug-backups-6-version-2-recovery.md)
+- [backups-6: an earlier recovery beats a later one of a copy of v0.2.0](bug-backups-6-version-2-recovery.md)
 - [broker-1, broker-2: a refused change of a topic had taken effect](bug-broker-1-partial-topic-deletion.md)
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
@@ -264,7 +264,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [journal-7: a former majority keeps acknowledging after a forced operation (open)](bug-journal-7-former-majority.md)
-- [journal-8: forced operations are not recorded at cluster version 1 (open)](bug-journal-8-cluster-version-1.md)
+- [journal-8: forced operations are not recorded at cluster version 1](bug-journal-8-cluster-version-1.md)
 - [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
@@ -406,7 +406,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [unseen-leader: the status called a log unavailable that took appends](bug-unseen-leader-false-unavailable.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
 - [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
-- [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)](bug-upgrades-3-chown-after-v0.1.0.md)
+- [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log](bug-upgrades-3-chown-after-v0.1.0.md)
 - [upgrades-4: a concurrent deletion fails `weir verify` and `weir status`](bug-upgrades-4-concurrent-deletion.md)
 - [upgrades-5: `weir node decommission` succeeded while the node had a log's only copy](bug-upgrades-5-early-decommissioning.md)
 - [upgrades-6: a restored node archives an intact log whose replica has left and returned](bug-upgrades-6-needless-archive.md)
