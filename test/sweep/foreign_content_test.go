@@ -81,29 +81,32 @@ func (s *foreignScenario) overwriteBlock(blockIndex int, content foreignContent)
 // dropDamagedRecords removes from s.intact the records whose frames differ between file and damaged. A frame ends with its value.
 func (s *foreignScenario) dropDamagedRecords(file storeFile, damaged []byte) {
 	frameStart := 0
-	for offset, value := range s.values {
+	for _, offset := range s.listOffsets() {
+		value := s.values[offset]
 		if index := bytes.Index(file.content, []byte(value)); index >= 0 {
 			frameEnd := index + len(value)
 			if !bytes.Equal(file.content[frameStart:frameEnd], damaged[frameStart:frameEnd]) {
-				delete(s.intact, uint64(offset))
+				delete(s.intact, offset)
 			}
 			frameStart = frameEnd
 		}
 	}
 }
 
+func (s *foreignScenario) listOffsets() []uint64 { return slices.Sorted(maps.Keys(s.values)) }
+
 // acceptRecords requires that records are those of the log, and notes them as served.
 func (s *foreignScenario) acceptRecords(records []*weirv1.StoredRecord) {
 	for _, served := range records {
-		isRight := served.Offset < uint64(len(s.values)) && s.values[served.Offset] == string(served.Value)
-		require.True(s.t, isRight, "offset=%d has the wrong value %.30q", served.Offset, served.Value)
+		require.True(s.t, s.values[served.Offset] == string(served.Value),
+			"offset=%d has the wrong value %.30q", served.Offset, served.Value)
 		delete(s.intact, served.Offset)
 	}
 }
 
 // readEachOffset reads the log through the target, and ignores errors.
 func (s *foreignScenario) readEachOffset() {
-	for offset := range uint64(len(s.values)) {
+	for _, offset := range s.listOffsets() {
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 		response, _ := s.target.Logs.Read(ctx, &weirv1.ReadRequest{Log: testLog, From: &offset, Limit: 2})
 		cancel()
@@ -117,7 +120,7 @@ func (s *foreignScenario) exportEachOffset() {
 		if archive.Node != s.target.Name {
 			continue
 		}
-		for offset := range uint64(len(s.values)) {
+		for _, offset := range s.listOffsets() {
 			request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, From: offset}
 			response, _ := s.target.Admin.ReadArchive(s.t.Context(), request)
 			s.acceptRecords(response.GetRecords())
@@ -134,7 +137,7 @@ func (s *foreignScenario) repairFromPeers() {
 	s.target.Start()
 	s.readEachOffset()
 	s.waitForEqualReplicas()
-	for offset := range uint64(len(s.values)) {
+	for _, offset := range s.listOffsets() {
 		s.intact[offset] = true
 	}
 	if slices.Contains(s.FindReplicas(testLog), s.target) {

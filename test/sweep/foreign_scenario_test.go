@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -25,8 +27,8 @@ const (
 	otherLog = "orders"
 	// The histories of testLog have sharedRecordCount records in common, and foreignRecordCount each.
 	sharedRecordCount, foreignRecordCount = 6, 18
-	// longValueOffset is that of a record that spans several blocks.
-	longValueOffset = 10
+	// longValueIndex is that of a record that spans several blocks.
+	longValueIndex = 10
 	// conversionDelay outlasts the conversion of small stores after the cluster version has risen.
 	conversionDelay = time.Minute
 )
@@ -48,12 +50,12 @@ type foreignScenario struct {
 	*virtual.Cluster
 	t      *testing.T
 	target *virtual.Node
-	// values holds the records of testLog, and intact the offsets that are yet to be served.
-	values []string
+	// values holds the records of testLog by offset, and intact the offsets that are yet to be served.
+	values map[uint64]string
 	intact map[uint64]bool
-	// embeddedFrames is a valid beginning of a stream, and part of the value at longValueOffset.
+	// embeddedFrames is a valid beginning of a stream, and part of the value at longValueIndex.
 	embeddedFrames []byte
-	// files are those of testLog on target. The other two have records of the same sizes at the same offsets.
+	// files are those of testLog on target. The other two have records of the same sizes at about the same positions.
 	files, olderFiles, otherLogFiles []storeFile
 }
 
@@ -76,6 +78,7 @@ func runForeignScenario(t *testing.T, isConverted bool, test func(*foreignScenar
 		spare.Start()
 		s.waitForEqualReplicas()
 		time.Sleep(conversionDelay)
+		s.keepCatalogMajority()
 		for _, file := range s.readStoreFiles(s.target, testLog) {
 			// The last field of a masked file's name is its salt.
 			require.True(t, !file.isSegment() || strings.Count(filepath.Base(file.path), "-") == 6, "%s is unconverted", file.path)
@@ -99,23 +102,26 @@ func encodeFrames(start store.Position, minBytes int) (frames []byte) {
 	return frames
 }
 
-// appendValues appends and returns the values of the offsets in [from, limit). Each holds a frame for the next offset.
-func (s *foreignScenario) appendValues(node *virtual.Node, log, label string, from, limit uint64) (values []string) {
-	for offset := from; offset < limit; offset++ {
-		frames := encodeFrames(store.Position{Offset: offset + 1}, 1)
-		if offset == longValueOffset {
+// appendValues appends the records with the indexes in [from, limit), and returns their values by offset. Each holds a frame.
+func (s *foreignScenario) appendValues(node *virtual.Node, log, label string, from, limit uint64) map[uint64]string {
+	values := map[uint64]string{}
+	for index := from; index < limit; index++ {
+		frames := encodeFrames(store.Position{Offset: index + 1}, 1)
+		if index == longValueIndex {
 			frames = s.embeddedFrames
 		}
-		value := fmt.Sprintf("%-7s%02d%s%s%s", label, offset, strings.Repeat("x", 500), frames, strings.Repeat("y", 500))
-		if offset == sharedRecordCount {
+		value := fmt.Sprintf("%-7s%02d%s%s%s", label, index, strings.Repeat("x", 500), frames, strings.Repeat("y", 500))
+		if index == sharedRecordCount {
 			value = value[:9] // Its frame is smaller than the seal that a forced recovery writes at its position.
 		}
 		request := &weirv1.AppendRequest{Log: log, IdempotencyKey: value[:9], Records: []*weirv1.Record{{Value: []byte(value)}}}
 		s.WaitUntil("the append", func(ctx context.Context) error {
-			_, err := node.Logs.Append(ctx, request)
+			response, err := node.Logs.Append(ctx, request)
+			if err == nil {
+				values[response.Offset] = value
+			}
 			return err
 		})
-		values = append(values, value)
 	}
 	return values
 }
@@ -140,8 +146,8 @@ func (s *foreignScenario) writeHistories() {
 	s.target.Start()
 	time.Sleep(minorityDuration)
 	s.forceRecovery(s.target)
-	s.values = append(s.values, s.appendValues(s.target, testLog, "current", sharedRecordCount, foreignRecordCount)...)
-	for offset := range uint64(len(s.values)) {
+	maps.Copy(s.values, s.appendValues(s.target, testLog, "current", sharedRecordCount, foreignRecordCount))
+	for offset := range s.values {
 		s.intact[offset] = true
 	}
 	replicas[0].Start()
@@ -151,6 +157,20 @@ func (s *foreignScenario) writeHistories() {
 		_, err := s.Admin().DeleteArchive(s.t.Context(), &weirv1.DeleteArchiveRequest{Node: archive.Node, Id: archive.Id})
 		require.NoError(s.t, err)
 	}
+}
+
+// keepCatalogMajority moves a replica of testLog if all three are on voters of the catalog, which must admit the target
+// without them.
+func (s *foreignScenario) keepCatalogMajority() {
+	nonVoter := s.ListOthers(s.FindReplicas(catalog.CatalogLogName)...)[0]
+	replicas := s.FindReplicas(testLog)
+	if slices.Contains(replicas, nonVoter) {
+		return
+	}
+	source := replicas[slices.IndexFunc(replicas, func(node *virtual.Node) bool { return node != s.target })]
+	_, err := s.Admin().MoveReplica(s.t.Context(), &weirv1.MoveReplicaRequest{Log: testLog, FromNode: source.Name, ToNode: nonVoter.Name})
+	require.NoError(s.t, err)
+	s.waitForEqualReplicas()
 }
 
 func (s *foreignScenario) forceRecovery(survivor *virtual.Node) {
