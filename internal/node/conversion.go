@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// conversionInterval is the pause between the passes of convertStores while segments remain, and
-	// idleConversionInterval otherwise: a snapshot can still bring frames of version 1.
-	conversionInterval     = 5 * time.Second
+	// The passes of convertStores are two conversionIntervals apart while segments remain. The pause then doubles up to
+	// idleConversionInterval, because a replica that opens or applies old entries can bring further ones.
+	conversionInterval     = time.Second
 	idleConversionInterval = time.Minute
 	// conversionLogInterval is the shortest time between two log lines of one kind.
 	conversionLogInterval = time.Minute
@@ -33,17 +33,17 @@ func (n *Node) convertStores() {
 				"converted_bytes", convertedBytes, "remaining_bytes", remainingBytes)
 		})
 	}
-	for interval := conversionInterval; timer.Wait(n.ctx, interval); {
+	for idleTime := conversionInterval; n.waitForConversionPass(idleTime); {
 		remainingBytes = n.countUnconvertedBytes()
 		if remainingBytes == 0 {
 			if convertedBytes > 0 {
 				logger.Info("converted all stored records to the current format", "converted_bytes", convertedBytes)
 			}
 			convertedBytes = 0
-			interval = min(2*interval, idleConversionInterval)
+			idleTime = min(2*idleTime, idleConversionInterval)
 			continue
 		}
-		interval = conversionInterval
+		idleTime = conversionInterval
 		for log := range n.IterateLogs {
 			err := n.engine.ConvertSegments(n.ctx, log, onConverted)
 			n.reportDamage(log, err)
@@ -51,6 +51,25 @@ func (n *Node) convertStores() {
 				warnings.Do(func() { logger.Warn("cannot convert stored records yet", "log", log, "error", err) })
 			}
 		}
+	}
+}
+
+// waitForConversionPass waits for conversionInterval, after idleTime or a call of requestConversion. It returns false once the
+// node closes.
+func (n *Node) waitForConversionPass(idleTime time.Duration) bool {
+	select {
+	case <-time.After(idleTime):
+	case <-n.conversionRequests:
+	case <-n.ctx.Done():
+	}
+	return timer.Wait(n.ctx, conversionInterval)
+}
+
+// requestConversion does not block.
+func (n *Node) requestConversion() {
+	select {
+	case n.conversionRequests <- struct{}{}:
+	default:
 	}
 }
 

@@ -78,8 +78,9 @@ type Node struct {
 	// recoveryMarks maps the key of a WAL value to its RecoveryMark. Changes require lifecycleMutex.
 	recoveryMarks sync.Map
 
-	damagedLogs  chan ids.LogID
-	trimSearches chan trimSearch
+	damagedLogs        chan ids.LogID
+	conversionRequests chan struct{}
+	trimSearches       chan trimSearch
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -112,15 +113,16 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config = config.withDefaults()
 	n := &Node{
-		config:       config,
-		startTime:    time.Now().Add(-time.Second),
-		failures:     make(chan error, 1),
-		fileSystem:   config.FS,
-		disk:         iosched.New(),
-		damagedLogs:  make(chan ids.LogID, repairQueueLength),
-		trimSearches: make(chan trimSearch, trimQueueLength),
-		pool:         credit.NewPool(config.deriveLimits()),
-		admission:    admission.NewShared(config.deriveLimits().UncommittedBytes),
+		config:             config,
+		startTime:          time.Now().Add(-time.Second),
+		failures:           make(chan error, 1),
+		fileSystem:         config.FS,
+		disk:               iosched.New(),
+		damagedLogs:        make(chan ids.LogID, repairQueueLength),
+		conversionRequests: make(chan struct{}, 1),
+		trimSearches:       make(chan trimSearch, trimQueueLength),
+		pool:               credit.NewPool(config.deriveLimits()),
+		admission:          admission.NewShared(config.deriveLimits().UncommittedBytes),
 	}
 	if config.FaultInjection {
 		n.faultFS = config.FS.(*vfs.FaultFS)

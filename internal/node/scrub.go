@@ -81,6 +81,9 @@ func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim)
 func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error {
 	err := s.Engine.Install(ctx, log, checkpoint)
 	s.node.reportDamage(log, err)
+	if err == nil && s.CountUnconvertedBytes(log) > 0 {
+		s.node.requestConversion()
+	}
 	return err
 }
 
