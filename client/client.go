@@ -35,10 +35,11 @@ type Client struct {
 	producers       sync.Map // Log name to *producer.
 	logNames        sync.Map // Log ID to name.
 	// slowDownlinkExpiry is the time.Duration until which every path counts as too slow for the client's reads.
-	slowDownlinkExpiry atomic.Int64
-	hasOutcomes        signal
-	registrations      weirv1.RegistrationPolicy
-	closed             atomic.Bool
+	slowDownlinkExpiry  atomic.Int64
+	hasOutcomes         signal
+	hasUnreportedMisses atomic.Bool
+	registrations       weirv1.RegistrationPolicy
+	closed              atomic.Bool
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
 	_             cpu.CacheLinePad
@@ -123,6 +124,7 @@ func (c *Client) Close() error {
 		value.(*producer).close()
 		return true
 	})
+	c.reportFinalMisses()
 	c.entries.close()
 	c.endLifetime()
 	c.goroutines.Wait()

@@ -18,7 +18,7 @@ const (
 	// maxEntrySessions allows the primary session and a standby, which takes over without a handshake.
 	maxEntrySessions = 2
 	// A node that has accepted a connection and not answered may be frozen, or have a queue of handshakes. The client
-	// waits for up to hedgeDelay before it has maxConnectingSessions under way.
+	// tries a second one after up to hedgeDelay, and a third after half of that again.
 	hedgeDelay            = 900 * time.Millisecond
 	maxConnectingSessions = 3
 	// The pause after a failed connection doubles from minConnectBackoff, once every known node has failed.
@@ -29,10 +29,8 @@ const (
 	maxIdleReviews = 6
 	// One in standbyRenewalOdds reviews replaces the standby, so that a new or returned node gets its share.
 	standbyRenewalOdds = 16
-	// From directRate appends per second, a client fills batches by itself. A cluster has few such clients, whatever
-	// their total number. earlyReviewCount appends cause a review at once.
-	directRate       = 200
-	earlyReviewCount = directRate * int64(maxReviewInterval/time.Second)
+	// earlyReviewCount appends cause a review at once, because a fast publisher could overload its entry node.
+	earlyReviewCount = DefaultDirectRate * int64(maxReviewInterval/time.Second)
 )
 
 // pathMode says how a client reaches the leaders of its appends.
@@ -56,6 +54,8 @@ type entrySet struct {
 	appendCount atomic.Int64
 	// fillsBatches means that the client's rate is worth direct sessions.
 	fillsBatches atomic.Bool
+	// nextDirectTime is the time.Duration from which the client may open its next direct session for appends.
+	nextDirectTime atomic.Int64
 	// isCrowded means that a node of a direct session has too many clients.
 	isCrowded atomic.Bool
 
@@ -130,7 +130,7 @@ func (e *entrySet) connectNodes() {
 		now := e.client.getTime()
 		dueTime := e.nextConnectTime
 		if len(e.connecting) > 0 {
-			dueTime = max(dueTime, e.connectTime+hedgeDelay)
+			dueTime = max(dueTime, e.connectTime+hedgeDelay*time.Duration(len(e.connecting)+1)/2)
 		}
 		if now < dueTime {
 			e.connectTimer.Reset(dueTime - now)
@@ -341,7 +341,7 @@ func (e *entrySet) adjustSessions() (needsReview bool) {
 	e.isReviewScheduled = false
 	appendCount := e.appendCount.Swap(0)
 	elapsed := max(e.client.getTime()-e.reviewTime, minReviewInterval)
-	e.fillsBatches.Store(float64(appendCount) >= directRate*elapsed.Seconds())
+	e.fillsBatches.Store(float64(appendCount) >= e.client.config.directRate*elapsed.Seconds())
 	e.idleReviewCount++
 	if appendCount > 0 {
 		e.idleReviewCount = 0

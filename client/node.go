@@ -20,6 +20,10 @@ type node struct {
 	client  *Client
 	address string
 	demand  signal
+	// isRequired means that a call waits for a session, so that a tunnel must replace one that fails.
+	isRequired atomic.Bool
+	// nextOptionalTime is the time.Duration before which connectOptionally does nothing.
+	nextOptionalTime atomic.Int64
 	// session is set from a session's first heartbeat to its end. Appends are sent only on such a
 	// session, so a node that is dead or frozen cannot make their outcome unknown.
 	session atomic.Pointer[session]
@@ -37,6 +41,7 @@ type node struct {
 func (n *node) getSession() *session {
 	live := n.session.Load()
 	if live == nil {
+		n.isRequired.Store(true)
 		n.demand.notify()
 	}
 	return live
@@ -88,13 +93,16 @@ func (n *node) run() {
 		}
 		direct := newSession(n, nil)
 		direct.onConnect = func() {
+			n.isRequired.Store(false)
 			isPublished := n.publishSession(nil, direct)
 			if !isPublished {
 				direct.end(errPathChanged)
 			}
 		}
 		failure := n.runSession(direct)
-		if !isPermanent(failure) && !isCertificateFailure(failure) {
+		n.postponeOptionalSession()
+		isRequired := n.isRequired.Swap(false) || n.client.entries.getMode() == modeDirect
+		if isRequired && !isPermanent(failure) && !isCertificateFailure(failure) {
 			n.needsTrial.notify()
 		}
 		if !waitForDelay(n.client.lifetime, reconnectDelay, nil) {

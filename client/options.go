@@ -27,6 +27,9 @@ const (
 // DefaultBatchInterval is the default of WithBatchInterval.
 const DefaultBatchInterval = 200 * time.Microsecond
 
+// DefaultDirectRate is the default of WithDirectRate.
+const DefaultDirectRate = 200
+
 // Option changes a default of New.
 type Option func(*config)
 
@@ -36,6 +39,7 @@ type config struct {
 	silenceTimeout time.Duration
 	batchInterval  time.Duration
 	bufferBytes    int64
+	directRate     float64
 	retriesEnabled bool
 	tls            *tls.Config
 	authorityPath  string
@@ -70,6 +74,13 @@ func WithSilenceTimeout(timeout time.Duration) Option {
 // journal/client-batching.md has the measurements.
 func WithBatchInterval(interval time.Duration) Option {
 	return func(c *config) { c.batchInterval = interval }
+}
+
+// WithDirectRate sets the appends per second from which the client connects to the leaders in a cluster with many
+// clients. Below it, and after any failure, an entry node forwards its appends. The default is 200. A lower rate saves
+// that hop, and costs each node a connection to the client; journal/many-publishers.md has the measurements.
+func WithDirectRate(appendsPerSecond float64) Option {
+	return func(c *config) { c.directRate = appendsPerSecond }
 }
 
 // WithBufferBytes limits the total size of the appends that have not completed. One log can use half of
@@ -120,6 +131,7 @@ func newConfig(options []Option) (config, error) {
 		batchInterval:  DefaultBatchInterval,
 		bufferBytes:    256 << 20,
 		retriesEnabled: true,
+		directRate:     DefaultDirectRate,
 	}
 	for _, option := range options {
 		option(&c)
@@ -139,6 +151,8 @@ func newConfig(options []Option) (config, error) {
 	case c.batchInterval < 0 || c.batchInterval > maxBatchInterval:
 		return c, fmt.Errorf("%w: batch interval %v is not between 0 and %v",
 			ErrInvalid, c.batchInterval, maxBatchInterval)
+	case !(c.directRate > 0):
+		return c, fmt.Errorf("%w: direct rate %v is not positive", ErrInvalid, c.directRate)
 	case c.bufferBytes <= 0:
 		return c, fmt.Errorf("%w: buffer size %d is not positive", ErrInvalid, c.bufferBytes)
 	}

@@ -334,7 +334,7 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	p.sentCount++
 	p.inFlightCount++
 	p.scheduleTimer(now+p.getStallTimeout(), now)
-	if p.target.session.isEntry.Load() && p.route.findDirectSession() != nil {
+	if p.target.session.isEntry.Load() && p.mayBypassEntry() && p.route.findDirectSession() != nil {
 		p.interrupted = true
 		p.resumeTime = now
 	}

@@ -300,7 +300,7 @@ func (p *producer) releaseSequences(keptCount int) {
 
 // selectTarget sets p.target, or fails appends, or interrupts the round. first is the next append to send.
 func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
-	selected, failure, validUntil := p.route.selectAppendTarget(first.submitTime)
+	selected, failure, validUntil := p.route.selectAppendTarget(first.submitTime, p.mayBypassEntry())
 	switch {
 	case isPermanent(failure):
 		p.failAppends(convertFailure(failure), func(pending *pendingAppend) bool { return pending.submitTime <= validUntil })

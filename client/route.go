@@ -82,40 +82,6 @@ func (r *route) selectTarget(
 	return target{}, failure, r.client.getTime()
 }
 
-// selectAppendTarget is selectTarget, but prefers the client's entry node if it has one. The target's logID is 0 if the
-// route is not known yet.
-func (r *route) selectAppendTarget(
-	startTime time.Duration,
-) (selected target, failure *weirv1.Error, validUntil time.Duration) {
-	entries := r.client.entries
-	r.mutex.Lock()
-	// An entry node resolves only a name that has had no result yet.
-	needsLookup := len(r.replicas) == 0 && (r.logID != 0 || r.isLogGone || isPermanent(r.lookupFailure))
-	selected = target{logID: r.logID, recoveryGeneration: r.recoveryGeneration}
-	r.mutex.Unlock()
-	if entries.getMode() == modeDirect || needsLookup {
-		return r.selectTarget(startTime)
-	}
-	selected.session = r.findDirectSession()
-	if selected.session == nil {
-		selected.session, failure = entries.selectSession()
-	}
-	return selected, failure, r.client.getTime()
-}
-
-// findDirectSession returns the session with the presumed leader if appends should bypass the entry node, or else nil.
-func (r *route) findDirectSession() *session {
-	if !r.client.entries.fillsBatches.Load() {
-		return nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.leader == nil || r.leader.isLate() {
-		return nil
-	}
-	return r.leader.getSession()
-}
-
 // recordFailure moves the presumed leader away from the node of carrier, to leaderAddress if that is not empty.
 // It returns true if leaderAddress names another node, with which the client has a session.
 func (r *route) recordFailure(carrier *session, leaderAddress string, failureCount int) (isRedirected bool) {

@@ -118,7 +118,7 @@ func (s *session) runWatchdog() {
 
 // sessionProgress is what a session waits for at one tick.
 type sessionProgress struct {
-	isConnected, isIdle, hasOverdueAttempt, isLate bool
+	isConnected, isIdle, hasCall, hasOverdueAttempt, isLate bool
 	// isPaused means that the session delays its next write for an overloaded node.
 	isPaused    bool
 	delayFactor int
@@ -137,6 +137,7 @@ func (w *watchdog) readProgress() sessionProgress {
 	s.probeAge += s.node.getWatchdogInterval()
 	progress := sessionProgress{
 		isConnected:       s.isConnected,
+		hasCall:           s.callCount > 0,
 		isIdle:            s.attempts.isEmpty() && s.callCount == 0 && !s.isProbing,
 		hasOverdueAttempt: s.attempts.firstID < w.tickRequestID,
 		isLate:            s.isProbing && s.isProbeLate(),
@@ -149,6 +150,33 @@ func (w *watchdog) readProgress() sessionProgress {
 		s.watchdogTicker.Stop()
 	}
 	return progress
+}
+
+// repairPath reacts to the delays of a session.
+func (s *session) repairPath(progress sessionProgress) {
+	n := s.node
+	current := n.session.Load()
+	isOptional := n.client.entries.getMode() != modeDirect && !progress.hasCall && !n.isRequired.Load()
+	switch {
+	case s.isEntry.Load():
+		if progress.isLate {
+			n.client.entries.leaveLateSession(s)
+		}
+	case current == s && isOptional:
+		if progress.isLate && n.session.CompareAndSwap(s, nil) {
+			n.postponeOptionalSession()
+			s.retire()
+		}
+	case current == s:
+		if progress.hasOverdueAttempt || progress.isLate {
+			n.connectAlternatives()
+		}
+		if !s.isSound() {
+			n.needsTrial.notify()
+		}
+	case current == nil && s.relay == nil && s.entryRequest == "" && progress.isLate && !isOptional:
+		n.needsTrial.notify()
+	}
 }
 
 func (w *watchdog) handleTick() {
@@ -184,16 +212,7 @@ func (w *watchdog) handleTick() {
 	if progress.isLate {
 		s.recordLateness()
 	}
-	current := s.node.session.Load()
-	if s.isEntry.Load() && progress.isLate {
-		s.node.client.entries.leaveLateSession(s)
-	}
-	if current == s && (progress.hasOverdueAttempt || progress.isLate) {
-		s.node.connectAlternatives()
-	}
-	if (current == s && !s.isSound()) || (current == nil && s.relay == nil && s.entryRequest == "" && progress.isLate) {
-		s.node.needsTrial.notify()
-	}
+	s.repairPath(progress)
 	timeout := s.node.client.config.silenceTimeout
 	// Appends and calls leave a silent node sooner, by a leader notice or their own timeouts.
 	if !progress.isConnected || s.hasManyClients.Load() || s.isEntry.Load() {

@@ -28,6 +28,7 @@ var faults = map[string]fault{
 	"none":               {},
 	"restart-publishers": {},
 	"overload":           {},
+	"idle":               {},
 	"ramp":               {},
 	"kill":               {begin: killNode, end: startNode},
 	"freeze":             {begin: createSignalAction(syscall.SIGSTOP), end: createSignalAction(syscall.SIGCONT)},

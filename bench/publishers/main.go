@@ -22,6 +22,7 @@ import (
 // options holds the flags.
 type options struct {
 	binary, generatorBinary, dataDirectory string
+	generatorFlags                         string
 	basePort                               int
 	// nodeCores and generatorCores have one CPU list of taskset per process.
 	nodeCores, generatorCores []string
@@ -41,6 +42,7 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.binary, "binary", os.Getenv("WEIR_BINARY"), "the weir `program` of the nodes (WEIR_BINARY)")
 	flag.StringVar(&o.generatorBinary, "generator-binary", "", "the weir `program` of the publishers; the default is -binary")
 	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "existing `directory` on the disk to use")
+	flag.StringVar(&o.generatorFlags, "generator-flags", "", "more `flags` of weir bench, separated by spaces")
 	flag.IntVar(&o.basePort, "base-port", 0, "first port; each node takes three, and 0 selects free ones")
 	nodeCores := flag.String("node-cores", "0 1 2 3 4 5", "one CPU list per node, separated by spaces")
 	generatorCores := flag.String("generator-cores", "8-11 12-15 16-19 20-23 24-27 28-31", "one CPU list per generator")

@@ -111,6 +111,7 @@ func (t *trial) listLoadArguments(generatorIndex int) []string {
 	if t.repeats > 0 {
 		arguments = append(arguments, "--repeats="+strconv.Itoa(t.repeats))
 	}
+	arguments = append(arguments, strings.Fields(t.generatorFlags)...)
 	faultRate := rate
 	steps := []string{fmt.Sprintf("%d:%v", rate, t.before)}
 	switch t.fault {
@@ -118,6 +119,8 @@ func (t *trial) listLoadArguments(generatorIndex int) []string {
 		arguments = append(arguments, "--restart-after="+t.before.String())
 	case "overload":
 		faultRate *= t.overloadFactor
+	case "idle":
+		faultRate = 1
 	case "ramp":
 		for factor := 2; factor <= rampStepCount; factor++ {
 			steps = append(steps, fmt.Sprintf("%d:%v", factor*rate, rampStepDuration))

@@ -332,6 +332,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				Producer:           request.Producer,
 				RecoveryGeneration: request.RecoveryGeneration,
 				Timeout:            computeStreamTimeout(state, request, nowMs),
+				TimeoutStart:       a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				RequestID:          request.RequestId,
 				Origin:             admission.Origin{Token: caller.GetTokenName(), QueueDelay: queueDelay},

@@ -764,7 +764,7 @@ type AppendStreamResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,10,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The node is the client's entry node: it forwards this stream's appends to their leaders, and sends no led_log_ids.
 	// The header weir-entry asks for that. After NOT_LEADER or TIMEOUT with a leader_address, repeat the append on this
-	// stream. Without one, the node has reached no leader for 400 ms, and another entry node may.
+	// stream. Without one, the node has not reached the log for 400 ms, and another entry node may.
 	IsEntry bool `protobuf:"varint,11,opt,name=is_entry,json=isEntry,proto3" json:"is_entry,omitempty"`
 	// With is_entry, at first and then occasionally: some random nodes of other zones, for a second entry stream.
 	StandbyAddresses []string `protobuf:"bytes,12,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`

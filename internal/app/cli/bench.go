@@ -95,6 +95,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
 	batchInterval := flags.Duration("batch-interval", client.DefaultBatchInterval,
 		"minimum time between two writes to one node")
+	directRate := flags.Float64("direct-rate", client.DefaultDirectRate,
+		"appends per second from which a client bypasses its entry node")
 	flags.BoolVar(&noRetries, "no-retries", false,
 		"report busy at once, so that the full rate reaches overloaded servers")
 	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
@@ -109,6 +111,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		}
 		clientOptions := []client.Option{
 			client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes)), client.WithBatchInterval(*batchInterval),
+			client.WithDirectRate(*directRate),
 		}
 		if noRetries {
 			clientOptions = append(clientOptions, client.WithoutRetries())

@@ -36,6 +36,8 @@ type Append struct {
 	RecoveryGeneration uint32
 	// Timeout is the time left until the client's deadline. The default is 2 s.
 	Timeout time.Duration
+	// TimeoutStart is the time from which Timeout counts. The default is the time of the submission.
+	TimeoutStart time.Time
 	// SendTime is when the client sent the append, on this node's clock. The default is the time of the submission.
 	SendTime time.Time
 	// RequestID is returned in the result.
@@ -132,9 +134,13 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		if !request.SendTime.IsZero() {
 			sendTime = request.SendTime.Sub(s.set.config.StartTime)
 		}
+		timeoutStart := owner.startTime
+		if !request.TimeoutStart.IsZero() {
+			timeoutStart = request.TimeoutStart.Sub(s.set.config.StartTime)
+		}
 		proposals = append(proposals, proposal{
 			log: request.Log, data: data, sendTime: sendTime,
-			deadline: owner.startTime + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
+			deadline: timeoutStart + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
 			token:    replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
 		})
 	}

@@ -94,6 +94,15 @@ func (f *Forwarder) findReachableLeader(state *catalog.State, log *catalog.Log) 
 	return member.Address
 }
 
+func (f *Forwarder) reachesAllReplicas(log *catalog.Log) bool {
+	for replica := range log.Replicas() {
+		if replica.Node() != f.config.Cluster.NodeID() && f.getReadyLink(replica.Node()) == nil {
+			return false
+		}
+	}
+	return true
+}
+
 // holdResult delays failure until releaseResults.
 func (f *Forwarder) holdResult(source origin, failure *weirv1.Error) {
 	held := f.held[source.log]
@@ -118,8 +127,12 @@ func (f *Forwarder) releaseResults(logID ids.LogID) (isEmpty bool) {
 		leaderAddress = f.findReachableLeader(state, log)
 	}
 	now := f.getTime()
+	isDecided := log == nil || leaderAddress != ""
+	if self := state.Node(f.config.Cluster.NodeID()); !isDecided && self != nil && f.reachesAllReplicas(log) {
+		leaderAddress = self.Address // No other entry node would find a leader either.
+	}
 	held.results = slices.DeleteFunc(held.results, func(result heldResult) bool {
-		isDue := log == nil || leaderAddress != "" || now-result.arrivalTime >= holdTimeout
+		isDue := isDecided || now-result.arrivalTime >= holdTimeout
 		if isDue {
 			f.failAppend(result.origin, &weirv1.Error{
 				Code: result.failure.Code, Message: result.failure.Message, LeaderAddress: leaderAddress,

@@ -3,6 +3,7 @@ package seeded
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -31,7 +32,7 @@ const (
 var clientHosts = []string{"client-0", "client-1"}
 
 // startClients starts the workload. stopClients returns when no call is outstanding.
-func (s *scenario) startClients() (stopClients func()) {
+func (s *scenario) startClients(seed uint64) (stopClients func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var calls sync.WaitGroup
 	repeatCall := func(meanInterval time.Duration, call func(*rand.Rand)) {
@@ -42,13 +43,14 @@ func (s *scenario) startClients() (stopClients func()) {
 			}
 		})
 	}
+	s.startCrowd(ctx, seed, &calls)
 	for index, host := range clientHosts {
 		goClient := s.NewClient(host, client.WithRequestTimeout(requestTimeout))
 		writer := s.history.AddWriter(valueBytes, true)
 		repeatCall(appendInterval, func(random *rand.Rand) {
 			log := drawElement(random, s.logs...)
 			for range 1 + random.IntN(maxBurstLength) {
-				s.submitAppend(goClient, writer, log, &calls)
+				s.submitAppend(goClient, writer, log, false, &calls)
 			}
 		})
 		c := &consumer{scenario: s, client: goClient, log: s.logs[index], lastID: history.InvalidID, isTrimmed: map[uint64]bool{}}
@@ -66,9 +68,12 @@ func (s *scenario) startClients() (stopClients func()) {
 	}
 }
 
-func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer, log *logState, calls *sync.WaitGroup) {
+func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer, log *logState, hasKey bool, calls *sync.WaitGroup) {
 	operation, record := s.beginAppend(writer, log)
 	batch := client.Batch{Records: []client.Record{record}}
+	if hasKey {
+		batch.IdempotencyKey = fmt.Sprint(s.history.IdentifyValue(record.Value))
+	}
 	calls.Add(1)
 	goClient.AppendAsync(context.Background(), log.name, batch, func(result client.AppendResult, err error) {
 		defer calls.Done()

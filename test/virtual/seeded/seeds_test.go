@@ -103,7 +103,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	virtual.Run(t, drawOptions(random, seed), func(t *testing.T, c *virtual.Cluster) {
 		s := newScenario(t, c, random)
-		stopClients := s.startClients()
+		stopClients := s.startClients(seed)
 		defer stopClients()
 		// A quiet catalog has cases of its own, such as a copy that stays current.
 		if seed%2 == 0 {

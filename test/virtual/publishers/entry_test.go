@@ -1,0 +1,137 @@
+package publishers
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+func TestFirstKeyedAppendToALogTakesOneRoundTrip(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		logs := []string{"a", "b", "c", "d", "e", "f"}
+		c.CreateLogs(3, logs...)
+		addIdleClients(t, c)
+		// The entry node learns the leaders from another publisher's appends.
+		for _, log := range logs {
+			_, err := newClientOf(c, c.Nodes[0]).AppendBatch(t.Context(), log, newKeyedBatch("other"))
+			require.NoError(t, err)
+		}
+		c.Network.SetInterface(publisherHost, network.Conditions{Delay: delay}, network.Conditions{})
+		publisher := newClientOf(c, c.Nodes[0])
+		for index, log := range logs {
+			startTime := time.Now()
+			result, err := publisher.AppendBatch(t.Context(), log, newKeyedBatch("first"))
+			require.NoError(t, err)
+			require.Equal(t, client.AppendResult{Offset: 1}, result)
+			if index > 0 {
+				require.Less(t, time.Since(startTime), 2*delay, log)
+			}
+		}
+	})
+}
+
+func TestEntryNodeFollowsTheLifecycleOfALog(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 4}, func(t *testing.T, c *virtual.Cluster) {
+		addIdleClients(t, c)
+		publisher := c.NewClient(publisherHost)
+		for round := range 3 {
+			_, err := publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("absent"))
+			require.ErrorIs(t, err, client.ErrNotFound)
+			c.CreateLogs(3, testLog)
+			key := fmt.Sprint("key-", round)
+			_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch(key))
+			require.NoError(t, err)
+			_, err = publisher.Append(t.Context(), testLog, client.Record{Value: []byte("plain")})
+			require.NoError(t, err)
+			require.Equal(t, []string{key, "plain"}, listValues(t, c, testLog))
+			_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: testLog})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestLeaderChecksTheTokenOfAForwardedAppend(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 5, IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog, "secret")
+		addIdleClients(t, c)
+		token, err := c.Admin().CreateToken(t.Context(), &weirv1.CreateTokenRequest{
+			Name: "publisher", Grants: []*weirv1.Grant{{LogPrefix: testLog, Right: weirv1.Right_RIGHT_APPEND}},
+		})
+		require.NoError(t, err)
+		leader := c.FindLeader(testLog)
+		entry := c.ListOthers(leader)[0]
+		publisher := newClientOf(c, entry, client.WithToken(token.Secret))
+		_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("allowed"))
+		require.NoError(t, err)
+		for _, log := range []string{"secret", "absent"} {
+			_, err = publisher.AppendBatch(t.Context(), log, newKeyedBatch("denied"))
+			require.ErrorIs(t, err, client.ErrPermissionDenied, log)
+		}
+
+		// The entry node keeps its stream to the leader, and does not learn of the revocation.
+		c.Network.SetLinks([]string{entry.Name}, virtual.ListNames(c.ListOthers(entry, leader)...), network.Conditions{IsDropping: true})
+		c.Network.SetLinks([]string{publisherHost}, virtual.ListNames(c.ListOthers(entry)...), network.Conditions{IsDropping: true})
+		time.Sleep(2 * time.Second)
+		_, err = leader.Admin.RevokeToken(t.Context(), &weirv1.RevokeTokenRequest{Name: "publisher"})
+		require.NoError(t, err)
+		_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("revoked"))
+		require.Error(t, err)
+		c.Network.Heal()
+		require.Equal(t, []string{"allowed"}, listValues(t, c, testLog))
+	})
+}
+
+func TestFastPublisherConnectsDirectlyAndFallsBackToItsEntryNode(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
+		addIdleClients(t, c)
+		var meter trafficMeter
+		publisher := c.NewClient(publisherHost, meter.newDialer(c))
+		waitForResult := c.StartLoadFrom(publisher, loadgen.Config{
+			Logs: 20, RecordBytes: 16, Verify: true, Steps: []loadgen.Step{
+				{Rate: 5, Duration: 30 * time.Second}, {Rate: 500, Duration: 15 * time.Second},
+			},
+		})
+		time.Sleep(29 * time.Second)
+		const baseCount = 3 // Two entry nodes, and the connection of Admin.
+		require.EqualValues(t, baseCount, meter.openCount.Load())
+		time.Sleep(12 * time.Second)
+		require.EqualValues(t, baseCount+len(c.Nodes), meter.openCount.Load())
+		frozen := c.FindLeader("bench-0")
+		frozen.SetFrozen(true)
+		time.Sleep(3 * time.Second)
+		frozen.SetFrozen(false)
+		result := waitForResult()
+		require.Zero(t, result.CountMissed(), result.FirstError)
+	})
+}
+
+func TestPublishersSpreadBeyondTheirOnlyServer(t *testing.T) {
+	const clientCount = 300
+	virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
+		addIdleClients(t, c)
+		waitForResult := c.StartLoad(loadgen.Config{
+			Logs: 6, Rate: clientCount, Duration: 25 * time.Second, RecordBytes: 16, IdempotencyKeys: true, Verify: true,
+			Connections: clientCount, SharesLogs: true, StartsCold: true,
+			NewAppender: func() (loadgen.Appender, error) {
+				return loadgen.StreamAppender{Client: newClientOf(c, c.Nodes[0])}, nil
+			},
+		})
+		time.Sleep(24 * time.Second)
+		stream, err := c.Nodes[0].Logs.AppendStream(withEntryHeader(t.Context()))
+		require.NoError(t, err)
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Less(t, int(response.StreamCount), idleClientCount+clientCount*3/4)
+		require.Zero(t, waitForResult().CountMissed())
+	})
+}
