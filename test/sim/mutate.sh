@@ -85,7 +85,7 @@ check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Com
 check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
 check_mutation 'upgrade entry before the cluster version' replica/settings.go \
 	'(r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)' 'ids.ClusterVersion4 > 0'
-check_mutation 'outdated settings replace newer ones' sequencer/settings.go '!proposed.Revision.IsAfter(s.Revision)' 'false'
+check_mutation 'outdated settings replace newer ones' sequencer/settings.go ' && proposed.Revision.IsAfter(s.Revision)' ''
 check_mutation 'trim by a search with outdated settings' sequencer/trim_plan.go ' && p.isBeyondRetention(last)' ''
 check_mutation 'forced recovery continues the history' replica/settings.go '!r.state.HasHistory(r.core.Term())' '!r.state.IsUpgraded()'
 

@@ -152,6 +152,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		NextGeneration:         l.NextGeneration,
 		SettingsVersion:        l.SettingsVersion,
 		FirstOffset:            l.FirstOffset,
+		SettingsHistoryId:      l.SettingsHistoryID,
 		Deleting:               l.Deleting,
 		ShrinkTerm:             l.ShrinkTerm,
 		PartitionCount:         int64(l.PartitionCount),
@@ -195,7 +196,7 @@ func parseLog(message *catalogv1.Log) Log {
 			UsesLogAppendTime: message.UsesLogAppendTime,
 		},
 	}
-	log.SettingsVersion = message.SettingsVersion
+	log.SettingsVersion, log.SettingsHistoryID = message.SettingsVersion, message.SettingsHistoryId
 	if len(log.Voters) == 0 {
 		log.Voters = log.InitialVoters
 	}

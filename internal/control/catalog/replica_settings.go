@@ -34,12 +34,6 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 	return settings
 }
 
-// AreSettingsInherited reports whether the catalog was recovered since the last change of the settings of log. The
-// recovery may have lost a later change that the log itself has.
-func (s *State) AreSettingsInherited(log *Log) bool {
-	catalogLog := s.Log(ids.CatalogLog)
-	if catalogLog == nil || len(catalogLog.Recoveries) == 0 {
-		return false
-	}
-	return log.SettingsVersion <= catalogLog.Recoveries[len(catalogLog.Recoveries)-1].Offset
-}
+// AreSettingsInherited reports whether the catalog was recovered since the last update of the settings of log. The
+// recovery may have lost a later update that the log itself has, even after a carry-over.
+func (s *State) AreSettingsInherited(log *Log) bool { return log.SettingsHistoryID != s.HistoryID() }

@@ -123,6 +123,8 @@ type Log struct {
 	SettingsVersion uint64
 	// FirstOffset is that of the log's first record. State.Apply sets it above the offsets of deleted logs of this name.
 	FirstOffset uint64
+	// SettingsHistoryID is the State.HistoryID in which an update last named Settings, from cluster version 4 on.
+	SettingsHistoryID uint64
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.

@@ -51,19 +51,21 @@ func (r *Replica) SetSettings(settings Settings) {
 	r.maintenance.hasProposedSettings = false
 }
 
-// LogSettings returns the settings that the log's entries have made, and whether it has any.
-func (r *Replica) LogSettings() (settings sequencer.Settings, isUpgraded bool) {
-	return r.state.Settings(), r.state.IsUpgraded()
+// HasCommittedSettings reports whether the log has the retention and the window of SetSettings, or those of a later change
+// in the same history of the catalog.
+func (r *Replica) HasCommittedSettings() bool {
+	return r.canUpgrade() && !r.hasNewerSettings() && r.state.Settings().Revision.HistoryID <= r.settings.Revision.HistoryID
 }
 
-// HasCommittedSettings reports whether the log has the retention and the window of SetSettings, or those of a later change.
-func (r *Replica) HasCommittedSettings() bool {
+// hasNewerSettings reports whether an entry with r.settings would change the log's retention or window, or their revision.
+func (r *Replica) hasNewerSettings() bool {
 	if !r.state.IsUpgraded() {
 		// No replica has other settings for a log whose settings were never changed.
-		return r.canUpgrade() && r.settings.Revision.Version == 0
+		return r.settings.Revision.Version != 0
 	}
-	current := r.state.Settings()
-	return current.Merge(r.settings.buildReplicated()).Revision == current.Revision
+	current, proposed := r.state.Settings(), r.settings.buildReplicated()
+	proposed.SegmentBytes, proposed.SegmentAge = current.SegmentBytes, current.SegmentAge
+	return current.Merge(proposed) != current
 }
 
 // canUpgrade reports whether the leader may propose the entries of ids.ClusterVersion4.
@@ -117,7 +119,7 @@ func (r *Replica) findSettingsTime(now time.Duration) time.Duration {
 	switch {
 	case m.hasProposedSettings || !r.canUpgrade():
 		return NoDeadline
-	case !r.HasCommittedSettings(), r.state.IsUpgraded() && r.needsHistory():
+	case r.hasNewerSettings(), r.state.IsUpgraded() && r.needsHistory():
 		return now
 	case r.state.IsUpgraded() || r.state.NextOffset() == 0:
 		return NoDeadline

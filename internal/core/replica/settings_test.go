@@ -89,3 +89,12 @@ func TestSegmentSizeChangesOncePerTermAndOnlyWithAnAppend(t *testing.T) {
 	require.EqualValues(t, 2<<20, leader.state.Settings().SegmentBytes)
 	require.Equal(t, index+4, leader.core.LastIndex())
 }
+
+func TestSettingsOfAReplacedCatalogAreNotConfirmed(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setSettings(Settings{Revision: sequencer.Revision{HistoryID: 1, Version: 1}})
+	c.runFor(time.Second)
+	c.setSettings(Settings{KeyWindow: time.Hour, Revision: sequencer.Revision{Version: 9}})
+	c.runFor(time.Second)
+	require.False(t, c.findLeader(firstLog).replica.HasCommittedSettings())
+}

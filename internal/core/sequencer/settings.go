@@ -32,7 +32,7 @@ type Settings struct {
 type Revision struct {
 	// HistoryID is that of the catalog. It rises with each forced recovery of the catalog.
 	HistoryID uint64
-	// Version is the catalog's version with the change, or 0 if that history has not changed the settings.
+	// Version is the catalog's version with the change, or 0 if no update in that history has named the settings.
 	Version uint64
 }
 
@@ -55,11 +55,12 @@ func (s Settings) ApplyDefaults() Settings {
 // settings that it has merely inherited lower no limit.
 func (s Settings) Merge(proposed Settings) Settings {
 	s.SegmentBytes, s.SegmentAge = proposed.SegmentBytes, proposed.SegmentAge
-	if !proposed.Revision.IsAfter(s.Revision) {
-		return s
-	}
-	if proposed.Revision.Version != 0 {
+	isInherited := proposed.Revision.Version == 0
+	if !isInherited && proposed.Revision.IsAfter(s.Revision) {
 		return proposed
+	}
+	if !isInherited || s.Revision.IsAfter(proposed.Revision) {
+		return s
 	}
 	raised := s
 	raised.Retention.MaxBytes = chooseHigherLimit(s.Retention.MaxBytes, proposed.Retention.MaxBytes)

@@ -309,6 +309,7 @@ func BenchmarkSequence(b *testing.B) {
 	for _, hasKey := range []bool{false, true} {
 		b.Run(fmt.Sprintf("hasKey=%v", hasKey), func(b *testing.B) {
 			state := &State{}
+			state.Sequence(0, 1, EncodeBeginHistory(1, 0, Settings{}))
 			buffer := make([]byte, 1024)
 			index := uint64(0)
 			b.ReportAllocs()

@@ -233,7 +233,7 @@ func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.Upda
 			catalog.ErrPrecondition, log.Name, version)
 	case version >= ids.ClusterVersion4 && state.AreSettingsInherited(log):
 		// The log may have other settings than the catalog, so equal values are a change too.
-		log.SettingsVersion = state.Version + 1
+		log.SettingsVersion, log.SettingsHistoryID = state.Version+1, state.HistoryID()
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ type trimObservation struct {
 // hasAgeLimit selects between retentionAge and retentionBytes.
 func (log *logState) hasAgeLimit() bool { return log.index%2 == 0 }
 
-// changeRetention gives a log a limit, or removes the one that it has.
+// changeRetention gives a log a limit, or removes the one that it has, and changes its idempotency window.
 func (s *scenario) changeRetention() {
 	log := s.drawLog()
 	// The calls so far are checked against contents that the new limit has not trimmed.
@@ -35,9 +35,12 @@ func (s *scenario) changeRetention() {
 		return
 	}
 	request := &weirv1.UpdateLogRequest{Name: log.name, Confirm: true, RetentionMs: new(uint64), RetentionBytes: new(uint64)}
+	request.IdempotencyWindowMs = new(uint64(idempotencyWindow.Milliseconds()))
 	hadLimit := log.mayTrim()
 	switch {
 	case hadLimit:
+		// Only a log without a limit gets a longer window, whose keys would hide an early removal.
+		*request.IdempotencyWindowMs *= 2
 	case log.hasAgeLimit():
 		*request.RetentionMs = uint64(retentionAge.Milliseconds())
 	default:

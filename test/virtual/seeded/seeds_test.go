@@ -141,6 +141,10 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 	options.Configure = func(settings *config.Node) {
 		settings.FaultInjection = hasFaultInjection
 		settings.MemoryLimit = memoryLimit
+		if seed%3 != 0 {
+			// Each change of the leader then changes the segment size too.
+			settings.SegmentBytes = 64*config.KiB + config.ByteSize(settings.Name[len(settings.Name)-1])
+		}
 		settings.RepairAfter = repairAfter
 		settings.BacklogLimitEntries = backlogLimitEntries
 	}

@@ -491,6 +491,8 @@ type Log struct {
 	// Set from cluster version 3 on.
 	ShrinkTerm uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
 	// Set from cluster version 4 on.
+	SettingsHistoryId uint64 `protobuf:"varint,17,opt,name=settings_history_id,json=settingsHistoryId,proto3" json:"settings_history_id,omitempty"`
+	// Set from cluster version 4 on.
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
 	// Set from cluster version 4 on.
 	FirstOffset   uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
@@ -636,6 +638,13 @@ func (x *Log) GetSettingsVersion() uint64 {
 func (x *Log) GetShrinkTerm() uint64 {
 	if x != nil {
 		return x.ShrinkTerm
+	}
+	return 0
+}
+
+func (x *Log) GetSettingsHistoryId() uint64 {
+	if x != nil {
+		return x.SettingsHistoryId
 	}
 	return 0
 }
@@ -1101,7 +1110,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\x9d\x05\n" +
+	" \x01(\tR\fkafkaAddress\"\xcd\x05\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1122,7 +1131,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vshrink_term\x18\x10 \x01(\x04R\n" +
-	"shrinkTerm\x12/\n" +
+	"shrinkTerm\x12.\n" +
+	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12/\n" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\x8c\x02\n" +
 	"\bRecovery\x12\x16\n" +

@@ -530,6 +530,13 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SettingsHistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsHistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ShrinkTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShrinkTerm))
 		i--
@@ -1308,6 +1315,9 @@ func (m *Log) SizeVT() (n int) {
 	}
 	if m.ShrinkTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShrinkTerm))
+	}
+	if m.SettingsHistoryId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsHistoryId))
 	}
 	if m.FirstOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOffset))
@@ -3465,6 +3475,25 @@ func (m *Log) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShrinkTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsHistoryId", wireType)
+			}
+			m.SettingsHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsHistoryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6504,6 +6533,25 @@ func (m *Log) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShrinkTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsHistoryId", wireType)
+			}
+			m.SettingsHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsHistoryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

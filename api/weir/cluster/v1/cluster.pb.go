@@ -31,6 +31,7 @@ const (
 	// Like MODE_UNSPECIFIED, but any node that is itself following the catalog waits for a change.
 	FetchCatalogRequest_MODE_RELAY FetchCatalogRequest_Mode = 2
 	// Like MODE_UNSPECIFIED, but a node refuses while its catalog lacks settings that it had in a replaced history.
+	// Only v0.3.0 asks for it.
 	FetchCatalogRequest_MODE_SETTINGS_CHECK FetchCatalogRequest_Mode = 3
 )
 
@@ -1094,14 +1095,12 @@ func (x *ReplicaEnd) GetMaxPendingRecords() uint64 {
 }
 
 type ConfirmSettingsRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	LogId     uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// is_window_raised makes the leader also commit that the live idempotency keys get the log's window.
-	IsWindowRaised bool `protobuf:"varint,4,opt,name=is_window_raised,json=isWindowRaised,proto3" json:"is_window_raised,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	LogId         uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmSettingsRequest) Reset() {
@@ -1153,13 +1152,6 @@ func (x *ConfirmSettingsRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
-}
-
-func (x *ConfirmSettingsRequest) GetIsWindowRaised() bool {
-	if x != nil {
-		return x.IsWindowRaised
-	}
-	return false
 }
 
 type ConfirmSettingsResponse struct {
@@ -2848,12 +2840,11 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"ReplicaEnd\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
-	"\x13max_pending_records\x18\x02 \x01(\x04R\x11maxPendingRecords\"\xad\x01\n" +
+	"\x13max_pending_records\x18\x02 \x01(\x04R\x11maxPendingRecords\"\x89\x01\n" +
 	"\x16ConfirmSettingsRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12(\n" +
-	"\x10is_window_raised\x18\x04 \x01(\bR\x0eisWindowRaised\"\x19\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logIdJ\x04\b\x04\x10\x05\"\x19\n" +
 	"\x17ConfirmSettingsResponse\"\x94\x01\n" +
 	"\x18FindExpiredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +

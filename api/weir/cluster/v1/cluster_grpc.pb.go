@@ -56,8 +56,7 @@ type ClusterServiceClient interface {
 	ProposeDelta(ctx context.Context, in *ProposeDeltaRequest, opts ...grpc.CallOption) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
 	WaitForVersion(ctx context.Context, in *WaitForVersionRequest, opts ...grpc.CallOption) (*WaitForVersionResponse, error)
-	// ConfirmSettings returns once the called node leads a log with the settings of a catalog version, and has committed
-	// every entry that it proposed under earlier ones.
+	// ConfirmSettings succeeds if the called node leads a log that has committed the settings of a catalog version.
 	ConfirmSettings(ctx context.Context, in *ConfirmSettingsRequest, opts ...grpc.CallOption) (*ConfirmSettingsResponse, error)
 	// FindExpiredOffset tells which records are beyond a retention age. Only the log's leader answers.
 	FindExpiredOffset(ctx context.Context, in *FindExpiredOffsetRequest, opts ...grpc.CallOption) (*FindExpiredOffsetResponse, error)
@@ -267,8 +266,7 @@ type ClusterServiceServer interface {
 	ProposeDelta(context.Context, *ProposeDeltaRequest) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
 	WaitForVersion(context.Context, *WaitForVersionRequest) (*WaitForVersionResponse, error)
-	// ConfirmSettings returns once the called node leads a log with the settings of a catalog version, and has committed
-	// every entry that it proposed under earlier ones.
+	// ConfirmSettings succeeds if the called node leads a log that has committed the settings of a catalog version.
 	ConfirmSettings(context.Context, *ConfirmSettingsRequest) (*ConfirmSettingsResponse, error)
 	// FindExpiredOffset tells which records are beyond a retention age. Only the log's leader answers.
 	FindExpiredOffset(context.Context, *FindExpiredOffsetRequest) (*FindExpiredOffsetResponse, error)

@@ -932,16 +932,6 @@ func (m *ConfirmSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsWindowRaised {
-		i--
-		if m.IsWindowRaised {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.LogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
 		i--
@@ -2890,9 +2880,6 @@ func (m *ConfirmSettingsRequest) SizeVT() (n int) {
 	}
 	if m.LogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogId))
-	}
-	if m.IsWindowRaised {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5900,26 +5887,6 @@ func (m *ConfirmSettingsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsWindowRaised", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsWindowRaised = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12615,26 +12582,6 @@ func (m *ConfirmSettingsRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) 
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsWindowRaised", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsWindowRaised = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
