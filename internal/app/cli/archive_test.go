@@ -3,9 +3,9 @@ package cli
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -112,9 +112,13 @@ func (damagedTailSource) MoveStores(ids.LogID, string) error { return nil }
 func (s damagedTailSource) ExtractRecords(
 	log ids.LogID, destination *store.Directory,
 ) (extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error) {
-	chunk := buildChunk(0)
-	records := record.Append(nil, record.Record{Value: bytes.Repeat([]byte("x"), s.lastValueBytes)})
-	frames, _ := store.AppendFrame(chunk.Frames, chunk.End, store.Batch{RecordCount: 1, Records: records})
+	frames, end := store.AppendHeaderFrame(nil, store.SegmentID{Log: log}, store.Progress{})
+	var lastStart store.Position
+	for _, valueBytes := range []int{1, s.lastValueBytes} {
+		records := record.Append(nil, record.Record{Value: bytes.Repeat([]byte("x"), valueBytes)})
+		lastStart = end
+		frames, end = store.AppendRecordsFrame(frames, end, store.Batch{RecordCount: 1, Records: records}, store.Progress{})
+	}
 	opened, err := destination.Open(store.Name{Log: log}, store.Extent{})
 	if err != nil {
 		return nil, nil, nil, err
@@ -122,11 +126,14 @@ func (s damagedTailSource) ExtractRecords(
 	_, err = opened.Write(store.Chunk{Frames: frames})
 	err = errors.Join(err, opened.Sync())
 	opened.Close()
-	file, openErr := s.fs.Open(fmt.Sprintf("/archives/%s/%x-0-0-0-0-0.seg", archive.FormatID(log, 0), uint64(log)), vfs.ReadWrite)
-	if err := errors.Join(err, openErr); err != nil {
+	storePath := "/archives/" + archive.FormatID(log, 0)
+	fileNames, listErr := s.fs.List(storePath)
+	segmentIndex := slices.IndexFunc(fileNames, func(name string) bool { return filepath.Ext(name) == ".seg" })
+	file, openErr := s.fs.Open(filepath.Join(storePath, fileNames[segmentIndex]), vfs.ReadWrite)
+	if err := errors.Join(err, listErr, openErr); err != nil {
 		return nil, nil, nil, err
 	}
-	if err := errors.Join(s.damage(file, int64(chunk.End.Byte)), file.Close()); err != nil {
+	if err := errors.Join(s.damage(file, int64(lastStart.Byte)), file.Close()); err != nil {
 		return nil, nil, nil, err
 	}
 	opened, err = destination.Open(store.Name{Log: log}, store.Extent{})
