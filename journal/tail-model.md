@@ -20,13 +20,15 @@ shortest counterexample.
 |---|---|
 | The **leader** appends a joint entry only if a majority of the *new* voters has every range up to its **commit index at that instant** | X is on A and B. The voters become A, C and L, and C takes a tail: X is on one voter, in 10 steps |
 | The same, when the controller decides from reports of an earlier index | The same 10 steps. The controller may ask for a change, but only the leader can check it |
+| A copy counts only if its replica has acknowledged it **in the leader's term** | L has X from term 1. The leader of term 3 counts that, the stale leader of term 2 overwrites it, and X is on one voter, in 16 steps |
 | Removed holders are sources, but do not count toward that majority | The same 10 steps |
 | A tail never replaces entries that the replica has acknowledged. It applies them, or keeps them in its WAL until it has fetched their range | X is on A and B; B takes a tail; A's disk fails: lost |
 | A rolled-back replica is trusted again only with the whole history, not with a tail | X is on A and B; B is rolled back, takes a tail and counts as repaired; A's disk fails: lost, in 6 steps |
 | A holder deletes only after a committed release entry, which needs *every* voter to have all ranges before the removal | A move ends with two copies of X where there were three |
 | A released replica ID never becomes a member again. Its node returns under a new ID | C is released while it is down, is added again, fetches X, then replays the old release and deletes X |
 
-The last line is stricter than H3 as it was written. It matters because a returning node is meant to take its place back: that is
+The line about terms was missing from the first version, and only the search with two elections found it: a report of stored ranges must travel in a Raft response, not in
+a node's status. The last line is stricter than H3 as it was written. It matters because a returning node is meant to take its place back: that is
 safe for a listed holder, whose listing the joint entry cancels, and not for a released one.
 
 `TestLoanEndsOnlyAfterAFetch` runs the history that prompted H1: C is down and L is lent; B pauses, and X commits on A and L; C returns;
@@ -41,7 +43,11 @@ disk. The default run has three smaller searches, of 1.4 million states together
 | Replicas | Log length | Changes of voters | Elections | Faults | States |
 |---|---|---|---|---|---|
 | 4 | 7 | 2 | 0 | 2 | 1,950,800 |
-| 4 | 5 | 1 | 2 | 0 | 11,950,368 |
+| 4 | 8 | 2 | 1 | 0 | 3,112,096 |
+| 4 | 5 | 1 | 2 | 0 | 3,223,581 |
+| 4 | 5 | 1 | 1 | 2 | 11,580,516 |
+| 4 | 6 | 2 | 1 | 1 | 45,592,987 |
+| 5 | 6 | 2 | 0 | 1 | 76,745,527 |
 
 ## Wrong guesses
 
