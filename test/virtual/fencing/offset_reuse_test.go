@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func (f fixture) readPage(node *virtual.Node, from uint64) *weirv1.ReadResponse {
@@ -126,17 +127,43 @@ func TestDeletionUnderLoadLeavesNoOffsetToItsSuccessor(t *testing.T) {
 	}
 }
 
+func (f fixture) appendManyRecords(node *virtual.Node) (endOffset uint64) {
+	records := slices.Repeat([]*weirv1.Record{{Value: []byte("x")}}, 5000)
+	response, err := node.Logs.Append(f.newContext(callTimeout), &weirv1.AppendRequest{Log: testLog, Records: records})
+	require.NoError(f.t, err)
+	return response.Offset + uint64(len(records))
+}
+
+func TestDeletionCountsAnAppendWhoseCommitOnlyItsLeaderKnew(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		leader := f.FindLeader(testLog)
+		replicas := f.FindReplicas(testLog)
+		followers := slices.DeleteFunc(slices.Clone(replicas), func(node *virtual.Node) bool { return node == leader })
+		// The followers cannot elect a leader, which would commit the append again.
+		f.Network.SetLink(followers[0].Name, followers[1].Name, network.Conditions{IsDropping: true})
+		f.Network.SetLink(followers[1].Name, followers[0].Name, network.Conditions{IsDropping: true})
+		endOffset := f.appendManyRecords(leader)
+		f.Isolate(leader)
+		time.Sleep(5 * time.Second)
+		other := f.ListOthers(replicas...)[0]
+		f.removeLog(other, false)
+		f.healPartition()
+		require.Less(t, f.requireSuccessor(other, endOffset), uint64(1e9))
+	})
+}
+
 func TestForcedDeletionSkipsTheOffsetsOfAnAbsentMajority(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		replicas[0].Kill()
-		f.appendValues(replicas[1], testLog, "lost 1", "lost 2")
+		f.appendValues(replicas[1], testLog, "lost")
+		endOffset := f.appendManyRecords(replicas[1])
 		replicas[1].Kill()
 		replicas[2].Kill()
 		replicas[0].Start()
 		time.Sleep(5 * time.Second)
 		f.removeLog(replicas[0], true)
-		f.requireSuccessor(replicas[0], 3)
+		f.requireSuccessor(replicas[0], endOffset)
 	})
 }
 
