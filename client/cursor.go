@@ -28,6 +28,9 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	result, err := updateCursor(ctx, c, log, cachedToken, func(
 		ctx context.Context, selected target, token *uint64, producer *weirv1.Producer,
 	) (*weirv1.SetCursorResponse, error) {
+		if err := logRoute.checkCluster(selected.logID, &offset); err != nil {
+			return nil, err
+		}
 		request.FencingToken = token
 		request.Producer = producer
 		request.LogId = selected.logID

@@ -65,6 +65,9 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 	}
 	logRoute := &c.getProducer(log).route
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
+		if err := logRoute.checkCluster(selected.logID, start.offset); err != nil {
+			return nil, err
+		}
 		request.LogId = selected.logID
 		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getReadGeneration(selected.logID))
 		response, err := selected.session.service.Read(ctx, request)

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -30,6 +31,20 @@ func (r *route) getReadGeneration(logID uint64) *uint32 {
 		return nil
 	}
 	return new(r.readHistory.generation)
+}
+
+// checkCluster refuses the first offset, which may be nil, that the application passes to the log logID after it has
+// read a log of another cluster. That cluster's offsets are unknown to this one.
+func (r *route) checkCluster(logID uint64, offset *uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	formerID := r.readHistory.logID
+	if offset == nil || *offset == 0 || formerID == 0 || ids.IsSameCluster(ids.LogID(formerID), ids.LogID(logID)) {
+		return nil
+	}
+	r.readHistory = readHistory{}
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
+		"offset=%d may belong to the log %q of another cluster, with log_id=%d", *offset, r.log, formerID)
 }
 
 // recordGeneration records the generation of a response.

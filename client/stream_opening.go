@@ -72,6 +72,9 @@ func (r *Reader) startOpening() *streamOpening {
 		defer close(opening.done)
 		opening.err = r.client.callLeader(r.lifetime, request.Log, &opening.lastFailure, func(selected target) (err error) {
 			request.LogId = cmp.Or(pinnedLogID, selected.logID)
+			if err := r.route.checkCluster(request.LogId, request.From); err != nil {
+				return err
+			}
 			request.RecoveryGeneration = cmp.Or(generation, r.route.getReadGeneration(request.LogId))
 			opening.stream, err = openTailStream(r.lifetime, selected.session, request)
 			if err == nil {

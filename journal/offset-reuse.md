@@ -54,14 +54,22 @@ Real Kafka consumers read a topic of 100 records, which was then recreated and g
 - **Below cluster version 4** no log can skip. An upgraded node leaves the name in a tombstone without an ID, which v0.3.0 keeps and ignores, and refuses to create it again until the
   upgrade ends. Treating every name of an upgraded cluster as used was rejected: no new log there would start at 0.
 
-## A wrong guess
+## Wrong guesses
 
 The first version sent no recovery generation with a plain offset. `TestFormerMajorityRefusesAClientThatHasSeenTheRecovery` failed: the generation also keeps
 a client from reading a dropped replica. The client therefore keeps one generation per log. The node ignores it for an offset that only a later history can have,
 so it causes no false refusal outside the range that a recovery cannot skip.
 
+`TestLogIDOfFormerClusterNamesNoLog` failed too: another cluster at the same address knows nothing of the used offsets. The client refuses the first plain offset after
+such a change, from the same per-log record.
+
+Two mutations of the deletion's bound survived the first tests. Under load the leader always reported the highest end, and a restarted replica's pending bytes
+exceeded the few lost records. The tests now cut off the leader right after a commit, and lose 5,000 records.
+
+A store without its WAL had lost its gaps, and an archive counted 10^14 records. Both now find the gaps in the frames.
+
 ## What remains
 
 - A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.
-- Nothing records a deletion by v0.3.0, or by another cluster at the same address.
+- Nothing records a deletion by v0.3.0.
 - Kafka's tools compute lag by subtraction, and show about 10^14 for a group that has not passed a recovery.

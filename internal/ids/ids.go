@@ -35,3 +35,10 @@ func (r ReplicaID) Generation() uint32 { return uint32(r) }
 
 // String formats the ID as "node.generation".
 func (r ReplicaID) String() string { return fmt.Sprintf("%d.%d", r.Node(), r.Generation()) }
+
+// LogCounterBits is the number of low bits of a LogID that count a cluster's logs. All its user logs share the higher
+// bits, which are zero in a cluster founded by v0.1.0.
+const LogCounterBits = 32
+
+// IsSameCluster reports whether two user logs belong to one cluster.
+func IsSameCluster(a, b LogID) bool { return a>>LogCounterBits == b>>LogCounterBits }

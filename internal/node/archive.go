@@ -63,7 +63,7 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 }
 
 // archiveRunsAfterDamage copies the intact records that damage separates from the end of the local replica of log, before
-// a forced recovery uses their offsets again. The catalog needs no records.
+// a forced recovery ends the log before them. The catalog needs no records.
 func (n *Node) archiveRunsAfterDamage(log ids.LogID, logName string, endOffset uint64) error {
 	if log == ids.CatalogLog {
 		return nil

@@ -7,13 +7,8 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-const (
-	// logCounterBits is the number of low bits of a log ID that count a cluster's logs. All its user logs share the
-	// higher bits, which are zero in a cluster founded by v0.1.0.
-	logCounterBits = 32
-	// logIDBits keeps an ID exact as a JSON number.
-	logIDBits = 53
-)
+// logIDBits keeps an ID exact as a JSON number.
+const logIDBits = 53
 
 // DeriveFirstLogID returns the ID of a new cluster's first user log. It has 51 random bits, so that an ID which a
 // client has cached names no log of another cluster at the same address. At least 2^31 IDs follow it before the
@@ -21,10 +16,10 @@ const (
 func DeriveFirstLogID(clusterID string) ids.LogID {
 	hash := sha256.Sum256([]byte(clusterID))
 	id := ids.LogID(binary.BigEndian.Uint64(hash[:]) >> (64 - logIDBits))
-	return (id | 1<<(logIDBits-1)) &^ (1 << (logCounterBits - 1))
+	return (id | 1<<(logIDBits-1)) &^ (1 << (ids.LogCounterBits - 1))
 }
 
 // IsForeignLog reports whether id is that of a user log of another cluster.
 func (s *State) IsForeignLog(id ids.LogID) bool {
-	return id>>logCounterBits != s.NextLogID>>logCounterBits
+	return !ids.IsSameCluster(id, s.NextLogID)
 }

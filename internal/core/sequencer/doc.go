@@ -1,4 +1,4 @@
-// Package sequencer decides what each committed entry means: it assigns dense offsets, drops duplicates,
+// Package sequencer decides what each committed entry means: it assigns offsets, drops duplicates,
 // checks conditions, and executes cursor and retention commands. It also owns the entry payload format.
 //
 // The package is pure and deterministic. Replicas that feed it the same entries get the same results, so

@@ -16,7 +16,7 @@ import (
 )
 
 // recoverRestoredDirectory starts this node's replicas, and recovers the catalog. If this node is its only voter, it
-// also recovers each log whose only voter is here, so that clients learn that offsets may be used again. Unless
+// also recovers each log whose only voter is here, so that clients learn that records may be lost. Unless
 // isConfirmed, it only names those logs: their offsets are unknown until the replicas start.
 func (s *Service) recoverRestoredDirectory(
 	ctx context.Context, state *catalog.State, isConfirmed bool,
