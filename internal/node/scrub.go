@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -151,7 +152,7 @@ func (n *Node) RepairRecords(ctx context.Context, log ids.LogID, sources ...ids.
 // FindDamagedOffset returns the first damaged offset if err says that RepairRecords has read all records and could not
 // repair some.
 func FindDamagedOffset(err error) (offset uint64, isDamage bool) {
-	if damage, found := errors.AsType[*engine.DamageError](err); found {
+	if damage, found := errors.AsType[*repair.DamageError](err); found {
 		return damage.Offset, true
 	}
 	return 0, false
@@ -159,7 +160,7 @@ func FindDamagedOffset(err error) (offset uint64, isDamage bool) {
 
 // listChunkSources returns a source for each other node of peers, by default those of the replica of log. Each asks
 // the remaining ones if its own has no chunk.
-func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.NodeID) []engine.ChunkSource {
+func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.NodeID) []repair.Source {
 	if len(peers) == 0 {
 		for _, status := range n.ReplicaStatuses(log) {
 			for _, member := range status.Configuration.Members() {
@@ -168,7 +169,7 @@ func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.
 		}
 	}
 	peers = slices.DeleteFunc(slices.Clone(peers), func(id ids.NodeID) bool { return id == n.config.NodeID })
-	sources := make([]engine.ChunkSource, len(peers))
+	sources := make([]repair.Source, len(peers))
 	for index := range peers {
 		sources[index] = func(from store.Position) (store.Chunk, error) {
 			return n.snapshots.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -89,7 +90,7 @@ func TestGarbledSectorLosesNoRecordOfASoleReplica(t *testing.T) {
 func TestScrubTakesNoFrameOfAnotherHistory(t *testing.T) {
 	const sharedCount, ownCount = 10, 40
 	own := newHistory(t, 1, ownCount)
-	createSource := func(h *history) ChunkSource {
+	createSource := func(h *history) repair.Source {
 		peer := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
 		return func(from store.Position) (store.Chunk, error) { return peer.Export(testLog, from, make([]byte, 500)) }
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -159,4 +160,24 @@ func (v *view) findRecordsHash(ctx context.Context, class iosched.Class, nextOff
 		return 0, fmt.Errorf("%w: the records end at nextOffset=%d in a removed segment", store.ErrTrimmed, nextOffset)
 	}
 	return positions[0].Hash, nil
+}
+
+// ComputeHash verifies the retained bytes on disk and returns the running hash of the records below
+// nextOffset, which must be an applied append boundary. The hash is equal on all replicas, whatever each
+// has trimmed.
+func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint64) (hash uint64, err error) {
+	err = e.readView(id, func(v *view) error {
+		hash, err = v.findRecordsHash(ctx, iosched.ClientRead, nextOffset)
+		if err != nil {
+			return err
+		}
+		limit, err := v.store.SeekOffset(nextOffset, v.extent.End)
+		if err != nil {
+			return err
+		}
+		target := v.getRepairTarget()
+		target.Extent.End = limit
+		return repair.Verify(ctx, e.options.Scheduler, iosched.ClientRead, target)
+	})
+	return hash, err
 }

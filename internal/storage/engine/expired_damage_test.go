@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -23,7 +24,7 @@ func startLongSegmentReplica(t *testing.T, fs vfs.FS, h *history) *testNode {
 }
 
 // startTrimmedSource returns a source that has removed the first segments of h.
-func startTrimmedSource(t *testing.T, h *history) ChunkSource {
+func startTrimmedSource(t *testing.T, h *history) repair.Source {
 	peer := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
 	peer.waitForTrim()
 	return func(from store.Position) (store.Chunk, error) { return peer.Export(testLog, from, make([]byte, 1500)) }

@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -74,7 +75,7 @@ func (r *singleSegmentReplica) requireNoForeignRecord(t require.TestingT) {
 		require.NoError(t, err)
 		require.Equal(t, expected, records[0])
 	}
-	_, err := r.Export(testLog, store.Position{}, make([]byte, verifyBufferBytes))
+	_, err := r.Export(testLog, store.Position{}, make([]byte, repair.ReadBytes))
 	require.ErrorIs(t, err, store.ErrCorrupt)
 }
 
@@ -283,7 +284,7 @@ func TestScrubWithADivergedSourceEndsWithoutAStoredHash(t *testing.T) {
 		r := startReplicaWithoutAStoredHash(t, own)
 		status, err := r.Status(testLog)
 		require.NoError(t, err)
-		require.Greater(t, status.EndByte, uint64(2*verifyBufferBytes))
+		require.Greater(t, status.EndByte, uint64(2*repair.ReadBytes))
 		random := rand.New(rand.NewPCG(seed, 0))
 		for range 4 {
 			_, err = r.openSegment(t).WriteAt(make([]byte, 1000), random.Int64N(int64(status.EndByte)-2*vfs.BlockBytes))
