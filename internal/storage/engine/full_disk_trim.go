@@ -69,7 +69,7 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 	if !trim.isSourceTrim {
 		firstOffset = min(firstOffset, firstKeyOffset)
 	}
-	start := primary.PlanTrim(firstOffset)
+	start := planTrim(primary, firstOffset, durable.extent.End)
 	if start.Byte > durable.extent.Start.Byte && start.Offset > firstKeyOffset {
 		if err := c.directory.WriteKeyFile(log.id, durable.encodeKeyFile(keys, start.Offset)); err != nil {
 			if !isOutOfResources(err) {
@@ -77,7 +77,7 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 			}
 			// The segments before the first key may free the space for the next attempt.
 			c.updateLog(log.id, (*appliedLog).resetStalledTrim)
-			start = primary.PlanTrim(firstKeyOffset)
+			start = planTrim(primary, firstKeyOffset, durable.extent.End)
 		}
 	}
 	if start.Byte <= durable.extent.Start.Byte {
@@ -97,8 +97,8 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 	return nil
 }
 
-// publishStart hides the frames before start, which a committed trim has expired, from readers. No live key is below firstKeyOffset. It returns false if the
-// log was closed in the middle of a slice.
+// publishStart hides the frames before start, which a committed trim has expired, from readers. No live key is below
+// firstKeyOffset. It returns false if the log was closed in the middle of a slice.
 func (l *appliedLog) publishStart(start store.Position, firstKeyOffset uint64) bool {
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()

@@ -117,7 +117,8 @@ func (o repairOwner) TrimBefore(ctx context.Context, class iosched.Class, target
 			return err
 		}
 		defer o.engine.RequestCheckpoint(id)
-		if !log.publishStart(target.PlanTrim(log.view.Load().firstOffset), 0) {
+		current := log.view.Load()
+		if !log.publishStart(planTrim(target, current.firstOffset, current.extent.End), 0) {
 			return ErrUnknownLog
 		}
 		return nil

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,4 +124,36 @@ func TestRecordsThatAreNotLocalDoNotCountAsTrimmed(t *testing.T) {
 	records, err := n.Read(testLog, status.FirstLocalOffset, math.MaxUint64, math.MaxInt, math.MaxInt)
 	require.NoError(t, err)
 	require.Equal(t, h.records[status.FirstLocalOffset:], records)
+}
+
+// The segment after the seal starts at the checkpoint's next offset, but beyond its end.
+func TestSourceTrimAfterASealThatNoCheckpointCovers(t *testing.T) {
+	h := newHistoryInFormat(t, 1, 80, true)
+	fs := vfs.NewMemFS()
+	receiver := startReplica(t, fs, h, h.getLastIndex())
+	receiver.waitForTrim()
+	h.addSeal(t)
+	receiver.applyUpTo(testLog, h, h.getLastIndex())
+	h.addAppends(t, 300, 100)
+	h.addTrim(t)
+	var mutex sync.Mutex
+	var crashes []*vfs.MemFS
+	fs.SetHook(func(vfs.Operation, string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		crashes = append(crashes, fs.CrashClone(nil))
+		return nil
+	})
+	for range 2 {
+		receiver.announceTrim(h, func(*SourceTrim) {})
+	}
+	status, err := receiver.Status(testLog)
+	require.NoError(t, err)
+	require.Zero(t, status.StoredBytes)
+	receiver.close()
+	for _, crashed := range crashes {
+		restarted := startReplica(t, crashed, h, h.getLastIndex())
+		restarted.requireHistory(testLog, h)
+		restarted.close()
+	}
 }

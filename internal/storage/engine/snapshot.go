@@ -286,7 +286,7 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 		return err
 	}
 	state.trimmedOffset = 0
-	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
+	state.generation, state.extent.Start = target.Name().Generation, planTrim(target, state.sequencer.FirstOffset(), state.extent.End)
 	if err := im.syncStore(target); err != nil {
 		return err
 	}

@@ -162,6 +162,19 @@ func (s *appliedState) createCheckpoint() checkpoint.Checkpoint {
 	}
 }
 
+// planTrim is store.Store.PlanTrim for a checkpoint that ends at position end. source may continue with a seal, and so
+// have a later segment that starts at the same offset.
+func planTrim(source *store.Store, firstOffset uint64, end store.Position) store.Position {
+	start := source.PlanTrim(firstOffset)
+	switch {
+	case start.Byte <= end.Byte:
+		return start
+	case end.Offset == 0:
+		return source.Extent().Start
+	}
+	return source.PlanTrim(end.Offset - 1)
+}
+
 // advanceStart never lowers extent.Start, which removeTrimmedSegments may have moved beyond the applied trims.
 func (s *appliedState) advanceStart(start store.Position) {
 	if start.Byte > s.extent.Start.Byte {

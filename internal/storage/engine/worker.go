@@ -95,7 +95,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		}
 	}
 	if state.sequencer.FirstOffset() != firstOffset {
-		state.advanceStart(log.primary.PlanTrim(state.sequencer.FirstOffset()))
+		state.advanceStart(planTrim(log.primary, state.sequencer.FirstOffset(), state.extent.End))
 	}
 	log.isAhead = false
 	log.publishView(log.primary, state)
