@@ -32,7 +32,8 @@ func (s *Store) adoptUnconnected(next frame) (isAdopted bool, err error) {
 	end := s.getActive().end
 	for len(s.unconnected) > 0 && s.unconnected[0].start.Byte < end.Byte+uint64(len(next)) && !isAdopted {
 		name := s.unconnected[0]
-		if isAdopted = name.start == end && name.salt.canReplace(selectSalt(s.name.Log, end, next)); isAdopted {
+		isAdopted = name.start == end && name.salt.canReplace(selectSalt(s.name.Log, end, next))
+		if isAdopted {
 			err = s.adoptSegment(name)
 		} else {
 			err = s.removeDurably(name)
@@ -126,10 +127,12 @@ func (s *Store) listLastSegments() (names []segmentName, end Position) {
 func (s *Store) ExportUnlinked(from Position, buffer []byte) (chunk Chunk, err error) {
 	names, end := s.listLastSegments()
 	names = slices.DeleteFunc(names, func(name segmentName) bool { return name.start.Byte > from.Byte })
-	if chunk.Start = from; from.Byte >= end.Byte {
+	chunk.Start = from
+	if from.Byte >= end.Byte {
 		source, fileEnd, openErr := s.openSegmentFile(names[len(names)-1])
 		defer source.close()
-		if err = openErr; err == nil && from.Byte < fileEnd {
+		err = openErr
+		if err == nil && from.Byte < fileEnd {
 			chunk.Frames, chunk.End, _, err = source.readFrames(from, fileEnd, buffer[:cap(buffer)], nil)
 		}
 	}

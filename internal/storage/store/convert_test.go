@@ -89,7 +89,8 @@ func TestFailedConversionChangesNothing(t *testing.T) {
 		fs.SetHook(func(operation vfs.Operation, path string) error {
 			// A failed sync of the directory stops the node.
 			if operation != vfs.OpRead && operation != vfs.OpRemove && path != testPath {
-				if number++; number == failingNumber {
+				number++
+				if number == failingNumber {
 					return vfs.ErrNoSpace
 				}
 			}

@@ -9,7 +9,7 @@ import "slices"
 func (s *Store) RecordDamage(damaged Extent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.clearDamage(0, s.segments[0].start.Byte)
+	s.clearDamage(0, s.getStart().Byte)
 	s.clearDamage(damaged.Start.Byte, damaged.End.Byte)
 	s.damage = slices.Insert(s.damage, s.findDamageIndex(damaged.Start.Byte), damaged)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -76,6 +75,8 @@ type Directory struct {
 	formerContentMutex iolock.Mutex
 	// keyFileLogs has the ids.LogID of each key file.
 	keyFileLogs sync.Map
+	// manifestStores has the Name of each manifest.
+	manifestStores sync.Map
 
 	mutex sync.Mutex
 	// unopened holds the segments of the stores that are on disk and not open, by log and generation.
@@ -123,6 +124,11 @@ func OpenDirectory(options Options) (*Directory, error) {
 			d.addUnopened(name, segment)
 		}
 	}
+	for _, fileName := range fileNames {
+		if err := d.adoptManifest(fileName); err != nil {
+			return nil, err
+		}
+	}
 	return d, nil
 }
 
@@ -143,6 +149,12 @@ type segmentName struct {
 // compareNames orders segments by their start, and a converted file before the one that it replaces.
 func compareNames(a, b segmentName) int {
 	return cmp.Or(compareBytes(a.start, b.start), cmp.Compare(b.salt, a.salt))
+}
+
+// sortNames sorts names in place, and drops those that a converted file replaces.
+func sortNames(names []segmentName) []segmentName {
+	slices.SortFunc(names, compareNames)
+	return slices.CompactFunc(names, func(a, b segmentName) bool { return a.start == b.start })
 }
 
 func compareBytes(a, b Position) int { return cmp.Compare(a.Byte, b.Byte) }
@@ -220,10 +232,5 @@ func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
 
 // Remove deletes the files of a store that is not open.
 func (d *Directory) Remove(name Name) error {
-	var err error
-	unopened := &Store{directory: d, name: name}
-	for _, segment := range d.takeUnopened(name) {
-		err = errors.Join(err, unopened.newSegment(segment).remove())
-	}
-	return err
+	return (&Store{directory: d, name: name}).removeFiles(d.takeUnopened(name))
 }

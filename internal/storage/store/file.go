@@ -81,10 +81,18 @@ type file struct {
 	// pathMutex orders opening against removal and close.
 	pathMutex iolock.Mutex
 	isClosed  atomic.Bool
+	// isRemoved is not nil for the file of a retired segment, which nobody closes. It therefore keeps no handle.
+	isRemoved atomic.Pointer[func() bool]
 
 	// cache.mutex guards handle and element.
 	handle  *sharedHandle
 	element *list.Element
+}
+
+// isUnusable must not be called under Store.mutex.
+func (f *file) isUnusable() bool {
+	isRemoved := f.isRemoved.Load()
+	return f.isClosed.Load() || (isRemoved != nil && (*isRemoved)())
 }
 
 // acquireCached returns the handle, which the caller must release, or nil if it is not open.
@@ -104,7 +112,7 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 	}
 	f.pathMutex.Lock()
 	defer f.pathMutex.Unlock()
-	if f.isClosed.Load() {
+	if f.isUnusable() {
 		return nil, ErrClosed
 	}
 	if handle := f.acquireCached(); handle != nil {
@@ -115,6 +123,11 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return nil, err
+	}
+	if f.isRemoved.Load() != nil {
+		handle := &sharedHandle{File: opened, writeback: f.writeback}
+		handle.referenceCount.Store(1)
+		return handle, nil
 	}
 	handle := &sharedHandle{File: opened, inode: f.findInode()}
 	handle.referenceCount.Store(2)
@@ -217,7 +230,7 @@ func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
 		count, err = vfs.ReadAroundDamage(handle, buffer, int64(offset), func(int64) {})
 		return err
 	})
-	if f.isClosed.Load() {
+	if f.isUnusable() {
 		// Another segment may have reused the file during the read.
 		err = ErrClosed
 	}

@@ -94,7 +94,8 @@ func (s *segment) appendBlocks(blocks [][]byte, fileOffset, endOffset uint64, la
 	directory := s.store.directory
 	if s.expectedBytes > 0 {
 		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
-		if s.isReused = directory.spares.reuse(s.store.name.Log, s.data.path, s.expectedBytes); s.isReused {
+		if directory.spares.reuse(s.store.name.Log, s.data.path, s.expectedBytes) {
+			s.isReused.Store(true)
 			time.AfterFunc(oldContentLifetime, s.truncateOldContent)
 		}
 		s.expectedBytes = 0

@@ -95,7 +95,8 @@ func (s *segment) findHoleBefore(invalid, known Position) (hole, error) {
 			}
 			return hole{invalid, start}, nil
 		}
-		if end, err = s.scan(start, known.Byte, nil); end == known || ignoreCorrupt(err) != nil {
+		end, err = s.scan(start, known.Byte, nil)
+		if end == known || ignoreCorrupt(err) != nil {
 			return hole{invalid, start}, ignoreCorrupt(err)
 		}
 	}
@@ -118,7 +119,8 @@ func (s *segment) findNextFrame(fromByte, endByte uint64) (start Position, found
 		}
 		for index := 0; index+frameHeaderSize <= len(data); index++ {
 			distance := bytes.IndexByte(data[index+versionOffset:len(data)-1], version)
-			if index += distance; distance < 0 || index >= scanBufferSize {
+			index += distance
+			if distance < 0 || index >= scanBufferSize {
 				break
 			}
 			header := frame(data[index:])

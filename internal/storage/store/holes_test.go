@@ -45,7 +45,7 @@ func newEmptyModel(format fileFormat) *model {
 
 // createStore returns a synced store whose one file has format and the stream of m.
 func createStore(t *testing.T, format fileFormat, m *model) *Store {
-	_, stores := openStores(t, Options{FS: vfs.NewMemFS()}, 1)
+	_, stores := openStores(t, Options{FS: vfs.NewMemFS(), BufferBytes: 1 << 20}, 1)
 	_, err := stores[0].Write(Chunk{Frames: m.stream})
 	require.NoError(t, err)
 	if format == convertedFormat {

@@ -20,7 +20,7 @@ type importMark struct {
 }
 
 func (s *segment) encodeImportMark(position Position) []byte {
-	checksum := getSectionSeed(s.start, position, sectionCount)
+	checksum := s.getSectionSeed(position, sectionCount)
 	return binary.LittleEndian.AppendUint64(AppendPosition(nil, position), checksum)
 }
 

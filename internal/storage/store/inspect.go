@@ -9,8 +9,7 @@ import (
 func (d *Directory) listUnopened(name Name) []segmentName {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.CompactFunc(slices.SortedFunc(slices.Values(d.unopened[name.Log][name.Generation]), compareNames),
-		func(a, b segmentName) bool { return a.start == b.start })
+	return sortNames(slices.Clone(d.unopened[name.Log][name.Generation]))
 }
 
 // FindExtent returns the extent of a store that is not open and whose checkpoint is lost. It ends with the last frame that

@@ -37,6 +37,7 @@ func (d *Directory) OpenCheckpoint(name Name, extent Extent, lastBlock []byte, f
 	if err != nil {
 		return nil, err
 	}
+	s.firstOffset = extent.Start.Offset
 	active := s.getActive()
 	if extent.End.Byte <= active.start.Byte {
 		return s, nil

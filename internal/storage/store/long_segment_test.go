@@ -36,7 +36,9 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 	addFrame(x.end, []byte("second"))
 	addFrame(Position{Byte: 1<<32 + 8, Offset: 100, Hash: 1}, key)
 	require.NoError(t, file.Close())
-	require.NoError(t, vfs.WriteFile(vfs.OS, path+sealedSuffix, encodeSealedIndex(Position{}, &x)))
+	encoded, err := segmentName{}.encodeSealedIndex(&x)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFile(vfs.OS, path+sealedSuffix, encoded))
 	require.NoError(t, vfs.WriteFile(vfs.OS, directory.getSegmentPath(testName, segmentName{start: x.end})+dataSuffix, nil))
 	directory.Close()
 

@@ -157,6 +157,7 @@ func (s *Store) loadKeys(v view, keyHash uint32) (*index, error) {
 		if keys, err := v.findKeys(v.end, keyHash); err == nil {
 			return &index{keys: keys}, nil
 		}
+		v = s.unsealSegment(v)
 	}
 	return s.loadIndex(iosched.ClientRead, v, getBucket(keyHash))
 }

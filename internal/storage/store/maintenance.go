@@ -14,7 +14,6 @@ import (
 // ends with its seal instead, unless all its records have expired.
 func (s *Store) PlanTrim(firstOffset uint64) Position {
 	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	active := s.getActive()
 	isWorthwhile := firstOffset >= active.end.Offset ||
 		(!active.salt.hasVersion2() && active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes)
@@ -22,12 +21,26 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 	if firstOffset > active.start.Offset && isWorthwhile && !s.isClosed && (!s.hadNoCheckpoint || !active.hasKeptBytes()) {
 		s.beginSegment()
 	}
-	return s.segments[s.findSegment(func(p Position) bool { return p.Offset > firstOffset })].start
+	s.writeMutex.Unlock()
+	s.mutex.RLock()
+	start, isUnchanged := s.getStart(), firstOffset < s.retired.first.End.Offset
+	s.mutex.RUnlock()
+	if isUnchanged {
+		return start // Most trims need no read of the manifest.
+	}
+	if v, err := s.getView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Offset > firstOffset }); err == nil {
+		return v.start
+	}
+	return start
 }
 
 // RemoveBefore drops the segments before start, a result of PlanTrim that a durable checkpoint holds.
 func (s *Store) RemoveBefore(start Position) error {
-	if s.Extent().Start.Byte >= start.Byte {
+	s.mutex.Lock()
+	s.firstOffset = max(s.firstOffset, start.Offset)
+	isUnchanged := s.getStart().Byte >= start.Byte
+	s.mutex.Unlock()
+	if isUnchanged {
 		return nil
 	}
 	s.maintenanceMutex.Lock()
@@ -35,18 +48,29 @@ func (s *Store) RemoveBefore(start Position) error {
 	if s.isClosed {
 		return ErrClosed
 	}
+	retiredNames, err := s.dropRetired(start.Byte)
+	if err != nil {
+		return err
+	}
 	s.writeMutex.Lock()
 	s.mutex.Lock()
 	count := s.findSegment(func(p Position) bool { return p.Byte > start.Byte })
 	trimmed := s.segments[:count]
 	s.segments = slices.Clone(s.segments[count:])
+	isEmpty := s.getStart() == s.getActive().end
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
 
+	s.recordFirstOffset()
 	s.discardSegments(trimmed)
-	var err error
+	for _, name := range retiredNames {
+		err = errors.Join(err, s.newSegment(name).recycle())
+	}
 	for _, current := range trimmed {
 		err = errors.Join(err, current.recycle())
+	}
+	if isEmpty {
+		err = errors.Join(err, s.removeManifest())
 	}
 	return err
 }
@@ -110,6 +134,16 @@ func (v view) hasIntactFrame(start Position) bool {
 // The next sync makes them durable. That replica may have diverged, so Repair writes only frames whose hash chain
 // reaches the next intact frame or the end of the segment. It returns ErrUnconnected if chunk ends before both.
 func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
+	sizeBytes, err := s.overwriteFrames(chunk, limit)
+	if err == nil {
+		s.separateMissingSegments(Chunk{Start: chunk.Start, Frames: chunk.Frames[:sizeBytes]})
+	}
+	return sizeBytes, err
+}
+
+func (s *Store) overwriteFrames(chunk Chunk, limit Position) (uint64, error) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	current, err := s.getViewAt(chunk.Start, limit)
@@ -137,6 +171,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	defer s.mutex.Unlock()
 	current.writeCount++
 	current.isDamaged = false
+	s.pinSegment(current.segment)
 	current.repairCount.Add(1)
 	if chunk.Start.Byte == 0 && size > 0 {
 		s.firstFrameHash.Store(frame(chunk.Frames).hash())

@@ -86,7 +86,8 @@ func (m *model) addBatch(batch Batch, nonce uint64) {
 	}
 	m.progress.TotalBytes += uint64(len(batch.Records))
 	addFrame(AppendRecordsFrame(m.stream, end, batch, m.progress))
-	if m.isSegmentOpen = end.Byte-m.segment.Start.Byte < m.segmentBytes; !m.isSegmentOpen {
+	m.isSegmentOpen = end.Byte-m.segment.Start.Byte < m.segmentBytes
+	if !m.isSegmentOpen {
 		addFrame(AppendSealFrame(m.stream, end, Seal{Segment: m.segment, SequencerState: []byte("state")}, m.progress))
 	}
 }

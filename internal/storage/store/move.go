@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // MoveLog durably moves the files of the stores of log that are not open to the existing directory destination.
@@ -19,7 +20,7 @@ func (d *Directory) MoveLog(log ids.LogID, destination string) error {
 			d.addUnopened(name, start)
 			err = errors.Join(err, d.linkSegment(name, start, destination))
 		}
-		if err != nil {
+		if err := errors.Join(err, d.linkFile(d.newManifestFile(name).path, destination)); err != nil {
 			return err
 		}
 		if err := d.options.FS.SyncDirectory(destination); err != nil {
@@ -35,11 +36,22 @@ func (d *Directory) MoveLog(log ids.LogID, destination string) error {
 
 func (d *Directory) linkSegment(name Name, start segmentName, destination string) error {
 	for _, suffix := range []string{dataSuffix, blocksSuffix, sealedSuffix} {
-		path := d.getSegmentPath(name, start) + suffix
-		err := d.options.FS.Link(path, filepath.Join(destination, filepath.Base(path)))
-		if ignoreMissing(err) != nil && !errors.Is(err, fs.ErrExist) {
+		if err := d.linkFile(d.getSegmentPath(name, start)+suffix, destination); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// linkFile gives the file at path, if it exists, the same name in the directory destination.
+func (d *Directory) linkFile(path, destination string) error {
+	return linkIfPresent(d.options.FS, path, filepath.Join(destination, filepath.Base(path)))
+}
+
+// linkIfPresent may be repeated.
+func linkIfPresent(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Link(oldPath, newPath); !errors.Is(err, fs.ErrExist) {
+		return ignoreMissing(err)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (s *segment) fillPadding(blocks [][]byte, endOffset uint64, isFrameEnd bool
 	if endOffset < s.keptBytes.Load() && len(padding) > 0 {
 		_, err := s.data.readAt(padding, endOffset)
 		return blocks, err
-	} else if !s.isReused || !s.salt.hasVersion2() || !isFrameEnd {
+	} else if !s.isReused.Load() || !s.salt.hasVersion2() || !isFrameEnd {
 		return blocks, nil
 	}
 	if len(padding) < endMarkerSize {

@@ -53,7 +53,8 @@ func (s *segment) loadRebuiltIndex(class iosched.Class, blocksEnd, limit Positio
 	if err == nil && blocksEnd != s.start && slices.ContainsFunc(rebuilt.holes, hasNoFrameAtBlocksEnd) {
 		// The blocks may describe frames of another history that a crash has lost.
 		var whole *rebuiltIndex
-		if whole, err = s.indexFrames(class, s.start, limit); !slices.ContainsFunc(whole.holes, hasNoFrameAtBlocksEnd) {
+		whole, err = s.indexFrames(class, s.start, limit)
+		if !slices.ContainsFunc(whole.holes, hasNoFrameAtBlocksEnd) {
 			rebuilt = whole
 		}
 	}
@@ -78,7 +79,8 @@ func (s *segment) indexFrames(class iosched.Class, from, limit Position) (*rebui
 			})
 			if errors.Is(err, ErrCorrupt) {
 				var h hole
-				if h, err = s.findHoleBefore(x.end, limit); err == nil {
+				h, err = s.findHoleBefore(x.end, limit)
+				if err == nil {
 					x.addHole(h)
 				}
 			}

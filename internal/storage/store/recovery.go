@@ -144,10 +144,12 @@ func (s *Store) scanUnindexedFrames(next Position, fileEnd uint64) (hasSeal bool
 			return true
 		})
 	}
-	if err = ignoreCorrupt(err); err != nil {
+	err = ignoreCorrupt(err)
+	if err != nil {
 		return false, err
 	}
-	if hasBytes, err = active.hasBytesAfter(active.end.Byte, fileEnd); hasBytes {
+	hasBytes, err = active.hasBytesAfter(active.end.Byte, fileEnd)
+	if hasBytes {
 		active.keptBytes.Store(fileEnd - active.start.Byte)
 	}
 	return hasSeal, err

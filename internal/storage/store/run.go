@@ -55,7 +55,8 @@ func (s *Store) listRuns(name segmentName, from, known Position) (runs []Run, er
 			hasSeal = f.kind() == kindSeal
 			return true
 		})
-		if err = ignoreCorrupt(err); run.End != start {
+		err = ignoreCorrupt(err)
+		if run.End != start {
 			runs = append(runs, run)
 		}
 		if err != nil || hasSeal {

@@ -3,37 +3,68 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/storage/manifest"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-// A sealed index file is a table of sectionCount+1 uint32 file offsets, followed by the sections, each
-// with a checksum. The checksum's seed binds a section to its number, the segment's bounds and the format
+// A sealed index file is a table of uint32 file offsets, one for each section and one for their end, followed by the
+// sections, each with a checksum. The checksum's seed binds a section to its number, the segment's bounds and the format
 // version, which also verifies the table. A lookup reads one section.
 const (
 	bucketCount       = 256
 	summarySection    = bucketCount
 	annotationSection = bucketCount + 1
 	sectionCount      = bucketCount + 2
-	sectionTableSize  = 4 * (sectionCount + 1)
-	// longIndexVersion is the version for a segment longer than keyOffsetModulus, whose key hashes are wrong in version 1.
-	longIndexVersion = 2
+	// The index of frames of version 2 has two more sections, before all others.
+	descriptorSection, filterSection = -2, -1
+	sectionTableSize                 = 4 * (sectionCount - descriptorSection + 1)
+
+	// longIndexVersion is for frames of version 1 in a segment longer than keyOffsetModulus, whose key hashes are wrong in
+	// version 1. sealedIndexVersion is for frames of version 2.
+	sealedIndexVersion1, longIndexVersion, sealedIndexVersion = 1, 2, 3
 )
 
 func getBucket(keyHash uint32) int { return int(keyHash % bucketCount) }
 
-func getSectionSeed(start, end Position, section int) uint64 {
-	buffer := AppendPosition(AppendPosition(make([]byte, 0, 2*PositionSize), start), end)
-	seed := blockVersion1<<32 | uint64(section)
-	if end.Byte-start.Byte > keyOffsetModulus {
-		seed = longIndexVersion<<32 | uint64(section)
+func (n segmentName) getFirstSection() int {
+	if n.salt.hasVersion2() {
+		return descriptorSection
 	}
-	return xxh3.HashSeed(buffer, seed)
+	return 0
 }
 
-// encodeSealedIndex encodes x, which covers the whole segment that begins at start.
-func encodeSealedIndex(start Position, x *index) []byte {
-	var sections [sectionCount][]byte
+// getSectionSeed is the same for a converted file and its original, which share their indexes.
+func (n segmentName) getSectionSeed(end Position, section int) uint64 {
+	buffer := AppendPosition(AppendPosition(make([]byte, 0, 2*PositionSize+8), n.start), end)
+	version := uint64(sealedIndexVersion1)
+	if n.salt.hasVersion2() {
+		version, buffer = sealedIndexVersion, binary.LittleEndian.AppendUint64(buffer, uint64(n.salt))
+	} else if end.Byte-n.start.Byte > keyOffsetModulus {
+		version = longIndexVersion
+	}
+	return xxh3.HashSeed(buffer, version<<32|uint64(uint32(section)))
+}
+
+// describe returns the manifest entry of the segment called name, which x covers.
+func (x *index) describe(name segmentName) manifest.Entry {
+	first := x.getSummary(0).first
+	entry := manifest.Entry{
+		Start: manifest.Position(name.start), End: manifest.Position(x.end), Salt: uint64(name.salt),
+		LogTime: first.LogTime, TotalBytes: first.TotalBytes, MaxEventTime: math.MinInt64,
+	}
+	for i := range x.starts {
+		entry.MaxEventTime = max(entry.MaxEventTime, x.getSummary(i).maxEventTime)
+	}
+	return entry
+}
+
+// encodeSealedIndex encodes x, which covers the whole segment.
+func (n segmentName) encodeSealedIndex(x *index) ([]byte, error) {
+	sections := make([][]byte, sectionCount)
 	for i, key := range x.keys {
 		bucket := getBucket(key.keyHash())
 		sections[bucket] = appendKeys(sections[bucket], x.keys[i:i+1])
@@ -42,58 +73,106 @@ func encodeSealedIndex(start Position, x *index) []byte {
 		starts: x.starts, end: x.end, summaries: x.summaries, lastSummary: x.lastSummary, hasVersion2: x.hasVersion2,
 	})
 	sections[annotationSection] = x.annotations
+	if n.salt.hasVersion2() {
+		filter, err := encodeKeyFilter(x.keys)
+		if err != nil {
+			return nil, err
+		}
+		sections = append([][]byte{x.describe(n).Append(nil, 0), filter}, sections...)
+	}
 
-	encoded := make([]byte, sectionTableSize)
+	encoded := make([]byte, 4*(len(sections)+1))
 	for i, section := range sections {
 		binary.LittleEndian.PutUint32(encoded[4*i:], uint32(len(encoded)))
 		encoded = append(encoded, section...)
-		encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.HashSeed(section, getSectionSeed(start, x.end, i)))
+		encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.HashSeed(section, n.getSectionSeed(x.end, n.getFirstSection()+i)))
 	}
-	binary.LittleEndian.PutUint32(encoded[4*sectionCount:], uint32(len(encoded)))
-	return encoded
+	binary.LittleEndian.PutUint32(encoded[4*len(sections):], uint32(len(encoded)))
+	return encoded, nil
 }
 
-// readSectionBody returns the verified content of a section, in buffer.
-func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
-	invalid := func() error {
-		// The file will be rebuilt.
-		s.sectionTable.Store(nil)
-		return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section)
-	}
+func (s *segment) newSectionError(section int) error {
+	// The file will be rebuilt.
+	s.sectionTable.Store(nil)
+	return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section)
+}
+
+// findSection returns the unverified file offsets of a section.
+func (s *segment) findSection(section int) (low, high uint64, err error) {
 	table := s.sectionTable.Load()
 	if table == nil {
 		table = new([sectionTableSize]byte)
 		if data, err := s.sealed.readAt(table[:], 0); err != nil {
-			return nil, err
+			return 0, 0, err
 		} else if len(data) < sectionTableSize {
-			return nil, invalid()
+			return 0, 0, s.newSectionError(section)
 		}
 		s.sectionTable.Store(table)
 	}
-	bounds := table[4*section:]
-	low := uint64(binary.LittleEndian.Uint32(bounds))
-	high := uint64(binary.LittleEndian.Uint32(bounds[4:]))
+	bounds := table[4*(section-s.getFirstSection()):]
+	return uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:])), nil
+}
+
+// readSectionBody returns the verified content of a section, in buffer.
+func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
+	low, high, err := s.findSection(section)
+	if err != nil {
+		return nil, err
+	}
 	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
 	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
-		return nil, invalid()
+		return nil, s.newSectionError(section)
 	}
 	data, err := s.sealed.readAt(buffer.resize(high-low), low)
 	if err != nil {
 		return nil, err
 	} else if uint64(len(data)) < high-low {
-		return nil, invalid()
+		return nil, s.newSectionError(section)
 	}
 	body := data[:len(data)-checksumSize]
-	if xxh3.HashSeed(body, getSectionSeed(s.start, end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
-		return nil, invalid()
+	if xxh3.HashSeed(body, s.getSectionSeed(end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
+		return nil, s.newSectionError(section)
 	}
 	return body, nil
+}
+
+// readDescriptor returns the manifest entry of a sealed segment.
+func (s *segment) readDescriptor(end Position) (manifest.Entry, error) {
+	if !s.salt.hasVersion2() {
+		x, err := s.readSection(end, summarySection)
+		if err != nil {
+			return manifest.Entry{}, err
+		}
+		return x.describe(s.segmentName), nil
+	}
+	body, err := s.readSectionBody(end, descriptorSection, new(scratchBuffer))
+	entry, isValid := manifest.DecodeEntry(body, 0)
+	if err == nil && !isValid {
+		err = s.newSectionError(descriptorSection)
+	}
+	return entry, err
+}
+
+// isKeyFiltered reports whether the filter excludes keyHash. It only uses a filter that shares the disk block of the table,
+// because a larger one costs more than the bucket.
+func (s *segment) isKeyFiltered(end Position, keyHash uint32, buffer *scratchBuffer) (bool, error) {
+	if !s.salt.hasVersion2() {
+		return false, nil
+	}
+	if _, high, err := s.findSection(filterSection); err != nil || high > vfs.BlockBytes {
+		return false, err
+	}
+	filter, err := s.readSectionBody(end, filterSection, buffer)
+	return err == nil && !mayContainKey(filter, keyHash), err
 }
 
 // findKeys returns the distinct entries of a sealed segment that have keyHash, in stream order.
 func (s *segment) findKeys(end Position, keyHash uint32) (keys []keyEntry, err error) {
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
+	if isFiltered, err := s.isKeyFiltered(end, keyHash, buffer); isFiltered || err != nil {
+		return nil, err
+	}
 	body, err := s.readSectionBody(end, getBucket(keyHash), buffer)
 	for ; len(body) >= 8; body = body[8:] {
 		if key := keyEntry(binary.LittleEndian.Uint64(body)); key.keyHash() == keyHash &&

@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/manifest"
 )
 
 // Boundary is the end of a frame of version 2. The zero value means that there is none.
@@ -57,8 +58,12 @@ func (s *Store) FindBoundary(
 // such a block, it returns the start of the first segment of version 2, or limit.
 func (s *Store) findProgressStart(limit Position, isPast func(Boundary) bool) (Position, error) {
 	from := limit
+	low, high, err := s.findProgressRange(limit, isPast)
+	if err != nil {
+		return from, err
+	}
 	// Each step halves the stream bytes in which the segment can be.
-	for low, high := s.Extent().Start.Byte, limit.Byte; low < high; {
+	for low < high {
 		v, err := s.getViewAt(Position{Byte: low + (high-low)/2}, limit)
 		if err != nil {
 			return from, err
@@ -85,6 +90,25 @@ func (s *Store) findProgressStart(limit Position, isPast func(Boundary) bool) (P
 	return from, nil
 }
 
+// findProgressRange returns the stream bytes that the manifest leaves for findProgressStart. They cover at most two
+// retired segments.
+func (s *Store) findProgressRange(limit Position, isPast func(Boundary) bool) (low, high uint64, err error) {
+	err = s.useManifest(func(m *manifest.Manifest) error {
+		low, high = s.Extent().Start.Byte, limit.Byte
+		_, err := m.Search(func(entry manifest.Entry) bool {
+			first := Boundary{Position(entry.Start), Progress{entry.LogTime, entry.TotalBytes}}
+			if first.Byte >= limit.Byte || (salt(entry.Salt).hasVersion2() && isPast(first)) {
+				high = min(high, first.Byte+1)
+				return true
+			}
+			low = first.Byte
+			return false
+		})
+		return err
+	})
+	return low, high, err
+}
+
 // scanIntactFrames visits the frames from position from to limit, across segments and damage, until visit returns false.
 func (s *Store) scanIntactFrames(from, limit Position, visit frameVisitor) error {
 	for from.Byte < limit.Byte {
@@ -105,6 +129,11 @@ func (s *Store) scanIntactFrames(from, limit Position, visit frameVisitor) error
 func (s *Store) FindEventTime(eventTime int64, firstOffset uint64, limit Position) (uint64, error) {
 	past := func(p Position) bool { return p.Offset > firstOffset }
 	for past(limit) {
+		var err error
+		firstOffset, err = s.skipRetiredSegments(eventTime, firstOffset)
+		if err != nil || !past(limit) {
+			return limit.Offset, err
+		}
 		v, err := s.getView(limit, past)
 		if err != nil {
 			return 0, err
@@ -122,6 +151,24 @@ func (s *Store) FindEventTime(eventTime int64, firstOffset uint64, limit Positio
 	return limit.Offset, nil
 }
 
+// skipRetiredSegments advances firstOffset over the retired segments that have no event time from eventTime on.
+func (s *Store) skipRetiredSegments(eventTime int64, firstOffset uint64) (uint64, error) {
+	err := s.useManifest(func(m *manifest.Manifest) error {
+		index, err := m.Search(func(entry manifest.Entry) bool { return entry.End.Offset > firstOffset })
+		if err != nil {
+			return err
+		}
+		return m.Scan(index, m.Len(), func(entry manifest.Entry) bool {
+			if entry.Start.Offset > firstOffset || entry.MaxEventTime >= eventTime {
+				return false
+			}
+			firstOffset = entry.End.Offset
+			return true
+		})
+	})
+	return firstOffset, err
+}
+
 // findEventTime is FindEventTime within v.
 func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
 	x, err := v.store.loadIndex(iosched.ClientRead, v, summarySection)
@@ -131,7 +178,8 @@ func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64,
 	for i, start := range x.starts {
 		end := x.getBlockEnd(i)
 		if end.Offset > firstOffset && (x.getSummary(i).maxEventTime >= eventTime || len(x.holes) > 0) {
-			if offset, found, err = v.scanEventTime(start, min(end.Byte, v.limit), eventTime, firstOffset); found || err != nil {
+			offset, found, err = v.scanEventTime(start, min(end.Byte, v.limit), eventTime, firstOffset)
+			if found || err != nil {
 				break
 			}
 		}
@@ -145,7 +193,8 @@ func (v view) scanEventTime(from Position, endByte uint64, eventTime int64, firs
 	_, err = v.scanAroundHoles(from, endByte, canSkip, func(_ Position, f frame) bool {
 		offset = f.offset()
 		for records := record.NewIterator(f.records()); records.Next(); offset++ {
-			if found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime; found {
+			found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime
+			if found {
 				break
 			}
 		}
@@ -171,7 +220,8 @@ func (s *Store) ListOffsetPositions(ctx context.Context, class iosched.Class, of
 	}
 	for isPast := false; err == nil && !isPast && from.Byte < limit.Byte; {
 		from, err = s.findFrameEnd(from, limit)
-		if isPast = from.Offset > offset; err == nil && from.Offset == offset {
+		isPast = from.Offset > offset
+		if err == nil && from.Offset == offset {
 			positions = append(positions, from)
 		}
 	}

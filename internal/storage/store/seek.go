@@ -30,23 +30,35 @@ type view struct {
 	limit uint64
 }
 
-// findSegment returns the index of the last segment that does not start past the target, or 0.
+// findSegment returns the index of the last resident segment that does not start past the target, or 0.
 func (s *Store) findSegment(past isPast) int {
 	return max(sort.Search(len(s.segments), func(i int) bool { return past(s.segments[i].start) })-1, 0)
 }
 
 // getView returns the last segment that starts neither past the target nor after limit, or the first one.
-func (s *Store) getView(limit Position, past isPast) (view, error) {
+func (s *Store) getView(limit Position, past isPast) (v view, err error) {
+	isAfterTarget := func(p Position) bool { return p.Byte > limit.Byte || past(p) }
+	for found := false; !found && err == nil; {
+		v, found, err = s.getResidentView(limit, isAfterTarget)
+		if !found && err == nil {
+			v, found, err = s.getRetiredView(limit, isAfterTarget)
+		}
+	}
+	if err == nil && v.start.Byte > limit.Byte {
+		err = ErrTrimmed
+	}
+	return v, err
+}
+
+func (s *Store) getResidentView(limit Position, past isPast) (v view, found bool, err error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isClosed {
-		return view{}, ErrClosed
+		return view{}, false, ErrClosed
+	} else if s.isRetired(past) {
+		return view{}, false, nil
 	}
-	current := s.segments[s.findSegment(func(p Position) bool { return p.Byte > limit.Byte || past(p) })]
-	if current.start.Byte > limit.Byte {
-		return view{}, ErrTrimmed
-	}
-	return s.createView(current, limit), nil
+	return s.createView(s.segments[s.findSegment(past)], limit), true, nil
 }
 
 // createView requires mutex.
@@ -86,12 +98,19 @@ func (s *Store) loadIndex(class iosched.Class, v view, section int) (*index, err
 		if x, err := v.readSection(v.end, section); err == nil {
 			return x, nil
 		}
-		s.mutex.Lock()
-		v.segment.isSealed = false
-		s.mutex.Unlock()
+		v = s.unsealSegment(v)
 	}
 	x, err := v.buildIndex(class, func(other int) bool { return other == section })
 	return x, s.explainError(err, v)
+}
+
+// unsealSegment records that the sealed index of v is invalid, so that the next sync writes it again.
+func (s *Store) unsealSegment(v view) view {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	v.isSealed, v.segment.isSealed = false, false
+	s.pinSegment(v.segment)
+	return v
 }
 
 // loadStarts returns the block starts of v. Those of an unsealed segment may take a scan after a restart, so it

@@ -61,8 +61,8 @@ type segment struct {
 	lastBlock []byte
 	// expectedBytes selects a spare file. It is zero for a segment that must not get one. Store.flushMutex guards it.
 	expectedBytes uint64
-	// isReused means that the file was a spare one. Store.flushMutex guards it.
-	isReused bool
+	// isReused means that the file still has the old content of a spare one.
+	isReused atomic.Bool
 	// recent indexes the frames from recentStart to end, which the block file does not cover.
 	recent      index
 	recentStart Position
@@ -74,8 +74,8 @@ type segment struct {
 	rebuildMutex iolock.Mutex
 	// repairCount invalidates the holes of rebuilt.
 	repairCount atomic.Uint64
-	// converted replaces s, and serves the readers that still have it.
-	converted atomic.Pointer[segment]
+	// replacement has the same frames in another file, and serves the readers that still have s.
+	replacement atomic.Pointer[segment]
 	// hasUnsyncedIndex means that blocks or sealed was written since the segment last joined a SyncBatch.
 	hasUnsyncedIndex atomic.Bool
 
@@ -130,11 +130,12 @@ func (s *segment) remove() error {
 	return errors.Join(s.sealed.unlink(), s.blocks.unlink(), s.data.unlink())
 }
 
+func (s *segment) listFiles() [4]*file { return [...]*file{s.sealed, s.blocks, s.data, s.direct} }
+
 func (s *segment) close() {
-	s.sealed.close()
-	s.blocks.close()
-	s.data.close()
-	s.direct.close()
+	for _, f := range s.listFiles() {
+		f.close()
+	}
 }
 
 // readFrames reads once from position from into buffer, or into a larger one if the first frame needs
@@ -146,8 +147,8 @@ func (s *segment) readFrames(
 	available := limit - from.Byte
 	for buffer = buffer[:min(uint64(len(buffer)), available)]; ; {
 		data, err := s.readAt(buffer, from.Byte-s.start.Byte)
-		if converted := s.converted.Load(); converted != nil {
-			return converted.readFrames(from, limit, buffer, visit)
+		if replacement := s.replacement.Load(); replacement != nil {
+			return replacement.readFrames(from, limit, buffer, visit)
 		} else if err != nil {
 			return nil, from, false, err
 		}

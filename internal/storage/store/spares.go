@@ -160,7 +160,7 @@ func (s *segment) truncateOldContent() {
 	s.store.mutex.RLock()
 	writtenBytes := s.buffer.start
 	s.store.mutex.RUnlock()
-	s.isReused = false
+	s.isReused.Store(false)
 	if s.keptBytes.Swap(0) == 0 {
 		writtenBytes = vfs.AlignUp(writtenBytes) // The padding has no old content.
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/storage/manifest"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
@@ -23,7 +24,8 @@ func (e Extent) Contains(position Position) bool {
 	return e.Start.Byte <= position.Byte && position.Byte < e.End.Byte
 }
 
-// Store is one log's stream on one node. The lock order is maintenanceMutex, writeMutex, flushMutex, mutex.
+// Store is one log's stream on one node. The lock order is maintenanceMutex, writeMutex, flushMutex,
+// manifestMutex, mutex.
 type Store struct {
 	directory *Directory
 	name      Name
@@ -52,10 +54,22 @@ type Store struct {
 	// firstFrameHash comes from a checkpoint, or from the frame when it joins the stream. See unmasked.go.
 	firstFrameHash atomic.Uint64
 
+	// manifestMutex guards manifest, manifestEnd and isManifestInvalid.
+	manifestMutex iolock.Mutex
+	manifestFile  manifestFile
+	// manifest lists the retired segments, and briefly those about to be. They end at manifestEnd.
+	manifest            *manifest.Manifest
+	manifestEnd         Position
+	isManifestInvalid   bool
+	hasUnsyncedManifest atomic.Bool
+
 	// mutex is never held across I/O.
 	mutex sync.RWMutex
-	// segments is contiguous and never empty. The last one is active.
+	// segments is contiguous and never empty. The last one is active, and the retired ones precede the first.
 	segments []*segment
+	retired  retiredRange
+	// firstOffset is that of the last durable trim, and recordedFirstOffset that in the manifest.
+	firstOffset, recordedFirstOffset uint64
 	// marks holds seek positions among the frames that the active segment has gained since Open: the start of each
 	// block, and finer ones in the last.
 	marks []Position
@@ -90,8 +104,13 @@ func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte, firstF
 
 // loadSegments returns s with the given segments, which are in the order of compareNames, or closes it.
 func (s *Store) loadSegments(names []segmentName, extent Extent, lastBlock []byte) (*Store, error) {
+	s.manifestFile = s.directory.newManifestFile(s.name)
+	s.manifest = manifest.New(s.manifestFile, s.name.Log)
 	first := segmentName{start: extent.Start}
-	if index := slices.IndexFunc(names, func(name segmentName) bool { return name.start == extent.Start }); index >= 0 {
+	if _, hasManifest := s.directory.manifestStores.Load(s.name); hasManifest && !s.isInspection {
+		names, first.start = s.openManifest(names, extent)
+	}
+	if index := slices.IndexFunc(names, func(name segmentName) bool { return name.start == first.start }); index >= 0 {
 		first = names[index]
 	}
 	s.segments = []*segment{s.newSegment(first)}
@@ -139,11 +158,11 @@ func (s *Store) Directory() *Directory { return s.directory }
 func (s *Store) Extent() Extent {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return Extent{Start: s.segments[0].start, End: s.getActive().end}
+	return Extent{Start: s.getStart(), End: s.getActive().end}
 }
 
-// detachSegments closes the store and returns its segments, or nil if it was closed already.
-func (s *Store) detachSegments() []*segment {
+// detachSegments closes the store and returns the names of its segments, or nil if it was closed already.
+func (s *Store) detachSegments() []segmentName {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	s.writeMutex.Lock()
@@ -158,28 +177,37 @@ func (s *Store) detachSegments() []*segment {
 		s.truncationTimer.Stop()
 	}
 	s.discardSegments(s.segments)
-	detached := slices.Clone(s.segments)
-	for _, name := range s.unconnected {
-		detached = append(detached, s.newSegment(name))
+	names := s.listRetired()
+	s.manifestFile.close()
+	for _, current := range s.segments {
+		names = append(names, current.segmentName)
 	}
-	return detached
+	return append(names, s.unconnected...)
 }
 
 // Close drops the buffered frames and closes the files without syncing them. The directory can then open or
 // remove the store.
 func (s *Store) Close() {
-	for _, current := range s.detachSegments() {
+	for _, name := range s.detachSegments() {
 		if !s.isInspection {
-			s.directory.addUnopened(s.name, current.segmentName)
+			s.directory.addUnopened(s.name, name)
 		}
 	}
 }
 
 // Remove closes the store and deletes its files.
 func (s *Store) Remove() error {
-	var err error
-	for _, current := range s.detachSegments() {
-		err = errors.Join(err, current.remove())
+	if names := s.detachSegments(); names != nil {
+		return s.removeFiles(names)
+	}
+	return nil
+}
+
+// removeFiles deletes the given segments and the manifest of a store that is not open.
+func (s *Store) removeFiles(names []segmentName) error {
+	err := s.directory.removeManifestFile(s.name)
+	for _, name := range names {
+		err = errors.Join(err, s.newSegment(name).remove())
 	}
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +50,9 @@ type SyncBatch struct {
 	// sealed holds those of indexed whose block file is obsolete after the sync.
 	sealed      []segmentVersion
 	importMarks []importMark
+	// manifests have an unsynced header, and outdated holds the stores whose manifest may need an update after the sync.
+	manifests []*file
+	outdated  []*Store
 }
 
 // segmentVersion is a segment as of its given writeCount.
@@ -70,7 +75,7 @@ func (b *SyncBatch) Add(s *Store) error {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, current := range s.segments {
+	for _, current := range slices.AppendSeq(slices.Clip(s.segments), maps.Values(s.retired.pinned)) {
 		version := segmentVersion{current, current.writeCount}
 		if current.writeCount > current.syncedCount {
 			b.dirty = append(b.dirty, version)
@@ -85,6 +90,12 @@ func (b *SyncBatch) Add(s *Store) error {
 		if hasUnsyncedIndex && current.isSealed && b.directory.completedSyncNumber.Load() >= current.sealedNameSyncNumber {
 			b.sealed = append(b.sealed, version)
 		}
+	}
+	if s.hasUnsyncedManifest.Swap(false) {
+		b.manifests = append(b.manifests, s.manifestFile.file)
+	}
+	if len(s.segments) > residentSegmentCount || len(s.retired.pinned) > 0 || s.needsFirstOffsetRecord() {
+		b.outdated = append(b.outdated, s)
 	}
 	mark, isNeeded := s.planImportMark()
 	if isNeeded {
@@ -118,6 +129,9 @@ func (b *SyncBatch) Sync() error {
 	for _, mark := range b.importMarks {
 		mark.segment.store.writeImportMark(mark)
 	}
+	for _, s := range b.outdated {
+		s.updateManifest()
+	}
 	return nil
 }
 
@@ -145,6 +159,11 @@ func (b *SyncBatch) syncFiles() error {
 			// An index that is lost after an error is rebuilt.
 			indexSyncs.Go(func() { _ = indexFile.sync() })
 		}
+	}
+	for _, manifestFile := range b.manifests {
+		b.waitToSync(1)
+		// An outdated header only makes trimmed offsets look lost.
+		indexSyncs.Go(func() { _ = manifestFile.sync() })
 	}
 	for _, dirty := range b.dirty {
 		b.waitToSync(1)
@@ -235,12 +254,16 @@ func (s *Store) seal(closed segmentVersion) {
 	if err == nil && len(x.holes) > 0 {
 		err = v.newHoleError(x.holes[0])
 	}
+	var encoded []byte
+	if err == nil {
+		encoded, err = closed.encodeSealedIndex(x)
+	}
 	if err == nil {
 		// An earlier index may have unreadable blocks.
 		err = closed.sealed.shrink(0)
 	}
 	if err == nil {
-		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
+		err = closed.sealed.writeAt(encoded, 0)
 		s.directory.isDirty.Store(true)
 	}
 	s.mutex.Lock()
@@ -248,11 +271,11 @@ func (s *Store) seal(closed segmentVersion) {
 	if err == nil {
 		closed.recent = index{}
 		closed.recentStart = closed.end
+		closed.hasUnsyncedIndex.Store(true)
 		closed.sealedNameSyncNumber = s.directory.startedSyncNumber.Load() + 1
 	}
 	s.mutex.Unlock()
 	if err == nil {
-		closed.hasUnsyncedIndex.Store(true)
 		closed.rebuilt.Store(nil)
 	}
 }

@@ -67,7 +67,8 @@ func (s *Store) isFirstRunLinked(ends ...Position) (isLinked bool, err error) {
 		isLinked = slices.Contains(trusted, f.end(start))
 		return !isLinked
 	})
-	if err = ignoreCorrupt(err); isLinked || err != nil || ends[0].Byte > 0 {
+	err = ignoreCorrupt(err)
+	if isLinked || err != nil || ends[0].Byte > 0 {
 		return isLinked, err
 	}
 	hasData, err := first.hasBytesAfter(end.Byte, fileEnd)

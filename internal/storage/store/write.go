@@ -160,11 +160,12 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	if s.isClosed {
 		return ErrClosed
 	}
-	if err := s.removeUnconnected(); err != nil {
+	if err := errors.Join(s.removeUnconnected(), s.restoreSegments(end.Byte)); err != nil {
 		return err
 	}
 	if last := s.getActive(); end.Byte >= last.end.Byte {
-		if end = last.end; !last.hasKeptBytes() {
+		end = last.end
+		if !last.hasKeptBytes() {
 			return nil
 		}
 	}
