@@ -3,19 +3,24 @@
 //
 // # Stream
 //
-// A frame holds one append and the hash of the previous frame, so its checksum is also the running hash
-// of the stream. Every frame is verified whenever it is read: damage gives ErrCorrupt, never wrong bytes.
-// The first frame has no predecessor, so it is compared with FirstFrameHash.
+// A frame holds one append, or the header or seal of a segment, and the hash of the previous frame, so its checksum is also
+// the running hash of the stream. Every frame is verified whenever it is read: damage gives ErrCorrupt, never wrong bytes.
+// docs/storage-format.md has the byte layouts.
+//
+// In a file, each frame's hash is masked (salt.go), so that it verifies only where it belongs. A query therefore passes a
+// hole, and fails only if its answer depends on it (holes.go). Files from before cluster version 4 have no masks until
+// ConvertSegment, and their frames count only if the hash chain links them to a trusted hash (unmasked.go).
 //
 // The stream holds only committed data, so every frame that verifies is valid, whoever wrote it. A store
 // may therefore extend beyond what its replica has applied, after a crash or during a snapshot transfer,
 // and nothing is discarded to match a checkpoint. Write skips the frames that the store already has, and
-// readers name the position up to which they may read.
+// readers name the position up to which they may read. Frames beyond a hole stay in place too (beyond_end.go).
 //
 // # Files
 //
-// All logs share one directory. The stream is cut into segments, whose names hold their start position,
-// so opening a log reads nothing of its history. A segment has up to three files:
+// All logs share one directory. The stream is cut into segments, whose names hold their start position and
+// salt, so opening a log reads no frame of its history. A segment of version 2 begins at each header frame, and one of
+// version 1 at a local size. It has up to three files:
 //
 //	.seg  the frames, followed by padding or by the old content of a reused file
 //	.blk  until the .idx is durable: index blocks for all but its last few MiB, whose index is in memory
@@ -25,6 +30,8 @@
 // are missing or damaged. An .idx file is written only after the frames that it covers are durable, so Open trusts
 // them unread. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
 // file for a new segment of the same log to reuse it. A log that receives a snapshot may also have a .keys file (key_file.go).
+//
+// Only the newest segments are in memory. The store's manifest lists the others (retired.go).
 //
 // # Buffering and durability
 //

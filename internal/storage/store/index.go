@@ -18,8 +18,9 @@ const (
 	// annotationHeaderSize covers an annotation's record offset and its size.
 	annotationHeaderSize = 9
 	// Version 2 of an index block adds a blockSummary for each start. It is used for frames of version 2.
-	blockVersion1, blockVersion = 1, 2
-	blockSummarySize            = 24
+	blockVersion1    = 1
+	blockVersion     = 2
+	blockSummarySize = 24
 )
 
 // keyEntry holds a 32-bit key hash in its high half and, in its low half, the distance in bytes from the

@@ -49,7 +49,8 @@ func getEntryExtent(entry manifest.Entry) Extent {
 
 // loadRetired returns the segment of entry. It requires mutex.
 func (s *Store) loadRetired(entry manifest.Entry) *segment {
-	if pinned := s.retired.pinned[entry.Start.Byte]; pinned != nil && pinned.end == Position(entry.End) {
+	pinned := s.retired.pinned[entry.Start.Byte]
+	if pinned != nil && pinned.segmentName == getEntryName(entry) && pinned.end == Position(entry.End) {
 		return pinned
 	}
 	loaded := s.newSegment(getEntryName(entry))

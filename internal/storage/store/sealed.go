@@ -25,7 +25,9 @@ const (
 
 	// longIndexVersion is for frames of version 1 in a segment longer than keyOffsetModulus, whose key hashes are wrong in
 	// version 1. sealedIndexVersion is for frames of version 2.
-	sealedIndexVersion1, longIndexVersion, sealedIndexVersion = 1, 2, 3
+	sealedIndexVersion1 = 1
+	longIndexVersion    = 2
+	sealedIndexVersion  = 3
 )
 
 func getBucket(keyHash uint32) int { return int(keyHash % bucketCount) }
