@@ -260,7 +260,7 @@ func (a *appendStream) reserveResults(ctx context.Context, group weirv1.AppendGr
 	a.connection.HoldBytes(stalledStreamBytes)
 	defer a.connection.HoldBytes(-stalledStreamBytes)
 	for !a.hasResponseBudget() && ctx.Err() == nil {
-		time.Sleep(connlimit.PausePollInterval)
+		a.connection.Pause()
 	}
 	if err := a.pendingAppends.Acquire(ctx, resultCount); err != nil {
 		return err

@@ -19,7 +19,7 @@ const noticeDelay = 10 * time.Millisecond
 
 const (
 	// wakeCost estimates the CPU time of a response without results, and wakesPerGrant of them share a grant.
-	wakeCost, wakesPerGrant = 15 * time.Microsecond, 16
+	wakeCost, wakesPerGrant = 25 * time.Microsecond, 16
 	// wakeTenant is no token's name.
 	wakeTenant = "(notices)"
 	// manyStreamsPerThread is the number of clients that can connect again within a fraction of a second.
@@ -77,7 +77,7 @@ func (h *heartbeatSweeper) run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			h.wakeStreams(h.listDueStreams())
+			h.wakeStreams(cpusched.Read, h.listDueStreams())
 		case <-ctx.Done():
 			return
 		}
@@ -115,7 +115,7 @@ func (h *heartbeatSweeper) scheduleNotices() {
 // wakeVersionedStreams sends all notices that were added during one pass over the streams in the next one.
 func (h *heartbeatSweeper) wakeVersionedStreams() {
 	h.hasNewNotices.Store(false)
-	h.wakeStreams(h.listVersionedStreams())
+	h.wakeStreams(cpusched.Append, h.listVersionedStreams())
 	h.isWakeScheduled.Store(false)
 	if h.hasNewNotices.Load() {
 		h.scheduleNotices()
@@ -134,9 +134,9 @@ func (h *heartbeatSweeper) listVersionedStreams() (streams []*appendStream) {
 }
 
 // wakeStreams causes a response on each of streams, as the CPU has time for them.
-func (h *heartbeatSweeper) wakeStreams(streams []*appendStream) {
+func (h *heartbeatSweeper) wakeStreams(class cpusched.Class, streams []*appendStream) {
 	for group := range slices.Chunk(streams, wakesPerGrant) {
-		h.cpu.Acquire(cpusched.Work{Class: cpusched.Append, Tenant: wakeTenant, Cost: wakeCost * time.Duration(len(group))})
+		h.cpu.Acquire(cpusched.Work{Class: class, Tenant: wakeTenant, Cost: wakeCost * time.Duration(len(group))})
 		for _, stream := range group {
 			stream.wakeSender()
 		}

@@ -31,8 +31,9 @@ const (
 	leaseExcessDivisor = 2
 	// One read takes at most 1/socketReadDivisor of the budget, because a paused connection keeps its buffer.
 	socketReadDivisor = 1024
-	// PausePollInterval is how often a paused connection checks whether it may continue.
-	PausePollInterval = 5 * time.Millisecond
+	// A paused connection checks every minPausePollInterval whether it may continue, and all together at most every
+	// pausePollSpacing.
+	minPausePollInterval, pausePollSpacing = 5 * time.Millisecond, 200 * time.Microsecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
 	// uncheckedReadBytes are received between two checks of the budget, so that HTTP/2 control frames rarely wait.
@@ -62,7 +63,9 @@ type Listener struct {
 	leases receiveLeases
 	// heldBytes is the sum over the admitted connections, and anonymousBytes that over the others.
 	heldBytes, anonymousBytes atomic.Int64
-	callCount                 atomic.Int64
+	callCount, acceptedCount  atomic.Int64
+	// pausedCount is the number of calls of Connection.Pause in progress.
+	pausedCount atomic.Int64
 	// excessTime is when a reader first saw heldBytes above limitBytes. It is nil while the limit is kept.
 	excessTime atomic.Pointer[time.Time]
 
@@ -102,7 +105,7 @@ func (l *Listener) acceptFrom(source net.Listener) (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		l.CPU.Acquire(cpusched.Work{Class: cpusched.Connect, Tenant: acceptTenant, Cost: acceptCost})
+		l.chargeAccept()
 		connection := l.newConnection(netConn)
 		if l.limitBytes > 0 {
 			connection.Conn = socket.Wrap(netConn)
@@ -157,7 +160,7 @@ func (l *Listener) waitForBudget(reader *Connection) {
 		if reader.GetHeldBytes() <= l.computeShareBytes() || l.tryAcquireLease(reader) {
 			return
 		}
-		reader.pauseReading()
+		reader.Pause()
 	}
 }
 
@@ -207,7 +210,7 @@ type Connection struct {
 	// bufferedBytes is the charge for the buffer of reader. Both fields belong to the goroutine that reads.
 	bufferedBytes, uncheckedBytes int
 	hasLease                      atomic.Bool
-	// hasPaused is set by pauseReading and by a long wait for the CPU, and cleared by TakePauseFlag.
+	// hasPaused is set by Pause and by a long wait for the CPU, and cleared by TakePauseFlag.
 	hasPaused atomic.Bool
 	// FollowsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
 	FollowsRedirects atomic.Bool
@@ -270,7 +273,7 @@ func (c *Connection) readSocket(buffer []byte) (int, error) {
 		return c.readThenWait(buffer)
 	}
 	for c.waitingStreamCount.Load() > 0 {
-		c.pauseReading()
+		c.Pause()
 	}
 	count, receivedBytes, err := c.reader.read(buffer)
 	c.uncheckedBytes += receivedBytes
@@ -287,9 +290,11 @@ func (c *Connection) readSocket(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *Connection) pauseReading() {
+// Pause sleeps until the caller should check again whether there is memory for the connection.
+func (c *Connection) Pause() {
 	c.hasPaused.Store(true)
-	time.Sleep(PausePollInterval)
+	defer c.limiter.pausedCount.Add(-1)
+	time.Sleep(max(minPausePollInterval, pausePollSpacing*time.Duration(c.limiter.pausedCount.Add(1))))
 }
 
 // TakePauseFlag reports whether the connection has paused since the last call. c may be nil.

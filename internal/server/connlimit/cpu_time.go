@@ -14,15 +14,17 @@ import (
 
 // These estimates include the kernel's part and the response, but not the work of the event loop.
 const (
-	acceptCost    = 60 * time.Microsecond
-	handshakeCost = 400 * time.Microsecond
-	readCost      = 15 * time.Microsecond
-	costPerKiB    = time.Microsecond
-	callCost      = 25 * time.Microsecond
+	acceptCost    = 100 * time.Microsecond
+	handshakeCost = 600 * time.Microsecond
+	readCost      = 30 * time.Microsecond
+	costPerKiB    = 2 * time.Microsecond
+	callCost      = 30 * time.Microsecond
 )
 
 const (
-	cpuSlice = 200 * time.Microsecond
+	cpuSlice = 300 * time.Microsecond
+	// acceptsPerGrant moves a burst of connections from the kernel's queue to the scheduler's, which knows their wait.
+	acceptsPerGrant = 16
 	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
 	maxHandshakeWait = 2500 * time.Millisecond
 	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
@@ -53,6 +55,13 @@ type cpuAccount struct {
 	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
 	backlogWait time.Duration
 	hasStarted  bool
+}
+
+// chargeAccept follows each accepted connection.
+func (l *Listener) chargeAccept() {
+	if l.acceptedCount.Add(1)%acceptsPerGrant == 0 {
+		l.CPU.Acquire(cpusched.Work{Class: cpusched.Connect, Tenant: acceptTenant, Cost: acceptsPerGrant * acceptCost})
+	}
 }
 
 // RecordAppend notes that the client has sent appends. c may be nil.
@@ -91,6 +100,7 @@ func (c *Connection) waitForCPU() error {
 		work.Tenant, _, _ = net.SplitHostPort(c.RemoteAddr().String())
 		work.Cost = handshakeCost
 		work.MaxWait = maxHandshakeWait
+		work.IsNewestFirst = true
 	}
 	c.cpu.hasStarted = true
 	if wait := c.acquireCPU(work); work.MaxWait > 0 && wait >= work.MaxWait {

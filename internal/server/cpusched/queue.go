@@ -10,7 +10,6 @@ import (
 type waiter struct {
 	work        Work
 	enqueueTime time.Duration
-	next        *waiter
 	// granted receives the wait.
 	granted chan time.Duration
 }
@@ -22,11 +21,25 @@ func (w *waiter) waitForGrant() time.Duration {
 	return <-w.granted
 }
 
+func (w *waiter) isExpired(now time.Duration) bool {
+	return w.work.MaxWait > 0 && now-w.enqueueTime >= w.work.MaxWait
+}
+
 // tenantQueue lists the waiters of one tenant, oldest first. It is never empty.
 type tenantQueue struct {
-	first, last *waiter
+	waiters []*waiter
 	// virtualTime grows by the cost of each grant.
 	virtualTime time.Duration
+}
+
+// takeWaiter removes the waiter that is served next.
+func (q *tenantQueue) takeWaiter(now time.Duration) (taken *waiter) {
+	if oldest := q.waiters[0]; oldest.work.IsNewestFirst && !oldest.isExpired(now) {
+		taken, q.waiters = q.waiters[len(q.waiters)-1], q.waiters[:len(q.waiters)-1]
+	} else {
+		taken, q.waiters = oldest, q.waiters[1:]
+	}
+	return taken
 }
 
 // tenantHeap is a heap.Interface whose first element has the lowest virtualTime.
@@ -63,17 +76,17 @@ func (q *classQueue) charge(cost time.Duration) {
 
 func (q *classQueue) addWaiter(work Work, now time.Duration) *waiter {
 	added := waiters.Get().(*waiter)
-	added.work, added.enqueueTime, added.next = work, now, nil
+	added.work, added.enqueueTime = work, now
 	q.waitingCount++
 	if tenant := q.tenants[work.Tenant]; tenant != nil {
-		tenant.last.next, tenant.last = added, added
+		tenant.waiters = append(tenant.waiters, added)
 		return added
 	}
 	if q.tenants == nil {
 		q.tenants = make(map[string]*tenantQueue)
 	}
 	// Its first work counts in advance, because a tenant without a waiter leaves no record of what it has used.
-	tenant := &tenantQueue{first: added, last: added, virtualTime: q.virtualTime + work.Cost}
+	tenant := &tenantQueue{waiters: []*waiter{added}, virtualTime: q.virtualTime + work.Cost}
 	q.tenants[work.Tenant] = tenant
 	heap.Push(&q.order, tenant)
 	return added
@@ -83,10 +96,10 @@ func (q *classQueue) addWaiter(work Work, now time.Duration) *waiter {
 func (q *classQueue) grantWaiters(now time.Duration) {
 	for q.waitingCount > 0 && q.credit > 0 {
 		tenant := q.order[0]
-		granted := tenant.first
+		granted := tenant.takeWaiter(now)
 		wait := max(now-granted.enqueueTime, 0)
 		cost := granted.work.Cost
-		if granted.work.MaxWait > 0 && wait >= granted.work.MaxWait {
+		if granted.isExpired(now) {
 			cost = expiredCost
 		}
 		q.charge(cost)
@@ -94,8 +107,7 @@ func (q *classQueue) grantWaiters(now time.Duration) {
 		q.waitedTime += wait
 		q.virtualTime = tenant.virtualTime
 		tenant.virtualTime += cost
-		tenant.first = granted.next
-		if tenant.first == nil {
+		if len(tenant.waiters) == 0 {
 			delete(q.tenants, granted.work.Tenant)
 			heap.Pop(&q.order)
 		} else {

@@ -12,9 +12,9 @@ type Class uint8
 
 // The classes.
 const (
-	// Append is for the connections of publishers and of other nodes.
+	// Append is for the connections of publishers and of other nodes, and for leader notices.
 	Append Class = iota
-	// Read is for all other calls, for leader notices and for idle heartbeats.
+	// Read is for all other calls, and for the heartbeats of append streams.
 	Read
 	// Connect is for a connection until its first authenticated call.
 	Connect
@@ -35,7 +35,7 @@ const (
 	// pollInterval is the time between two checks for an idle core while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
-	// guaranteedDivisor is the inverse of the share of the cores that is granted even if none is idle.
+	// guaranteedDivisor is the inverse of the share of the cores that is granted while all are in use.
 	guaranteedDivisor = 4
 	// expiredCost replaces the cost of work that has exceeded its Work.MaxWait.
 	expiredCost = 10 * time.Microsecond
@@ -45,7 +45,7 @@ const (
 type Cores interface {
 	// CountAll returns at least 1. It is cheap.
 	CountAll() int
-	// CountIdle returns the cores that no goroutine but the caller uses or waits for.
+	// CountIdle returns the cores less the goroutines, but the caller, that run or are runnable. That may be negative.
 	CountIdle() int
 }
 
@@ -58,6 +58,9 @@ type Work struct {
 	Cost time.Duration
 	// MaxWait, unless zero, is the wait from which the caller refuses the work.
 	MaxWait time.Duration
+	// IsNewestFirst serves the tenant's latest work first, because its clients give up after a time that is unknown. It
+	// requires MaxWait.
+	IsNewestFirst bool
 }
 
 // Scheduler is safe for concurrent use. A nil Scheduler grants everything at once.
@@ -90,11 +93,8 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	now := time.Since(s.startTime)
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
-	if class.credit <= 0 {
-		s.accrueGuaranteedShare(now)
-	}
 	if class.credit <= 0 && !s.isPolling {
-		class.credit += Quantum * time.Duration(s.cores.CountIdle())
+		class.credit += s.measureIdleTime(now)
 	}
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
@@ -110,18 +110,19 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	return queued.waitForGrant()
 }
 
-// accrueGuaranteedShare requires s.mutex. A class saves up at most one Quantum per core.
-func (s *Scheduler) accrueGuaranteedShare(now time.Duration) {
-	if now <= s.accrualTime {
-		return
-	}
-	coreCount := time.Duration(s.cores.CountAll())
-	share := min(now-s.accrualTime, time.Second) * coreCount / guaranteedDivisor
-	s.accrualTime = now
+// measureIdleTime returns the time that the idle cores may be granted, and adds the guaranteed share to the credits. A
+// class saves up at most one Quantum per core of that. It requires s.mutex.
+func (s *Scheduler) measureIdleTime(now time.Duration) time.Duration {
+	coreCount, idleCount := time.Duration(s.cores.CountAll()), time.Duration(s.cores.CountIdle())
+	share := min(max(now-s.accrualTime, 0), time.Second) * coreCount / guaranteedDivisor
+	// The share falls as goroutines queue up, so that a cost above its estimate cannot make that queue grow.
+	share = share * coreCount / (coreCount + max(-idleCount, 0))
+	s.accrualTime = max(now, s.accrualTime)
 	for index := range s.classes {
 		class := &s.classes[index]
 		class.credit = max(class.credit, min(class.credit+share*weights[index]/weightSum, Quantum*coreCount))
 	}
+	return Quantum * max(idleCount, 0)
 }
 
 func (s *Scheduler) pollUntilEmpty() {
@@ -132,11 +133,10 @@ func (s *Scheduler) pollUntilEmpty() {
 
 // grantWork divides the time of the idle cores among the classes that wait.
 func (s *Scheduler) grantWork() (hasWaiters bool) {
-	idleTime := Quantum * time.Duration(s.cores.CountIdle())
 	now := time.Since(s.startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.accrueGuaranteedShare(now)
+	idleTime := s.measureIdleTime(now)
 	for {
 		var waitingWeight time.Duration
 		for index := range s.classes {

@@ -41,13 +41,13 @@ func StartCoreMeter(ctx context.Context, maxCount int) *CoreMeter {
 // CountAll returns the number of cores.
 func (m *CoreMeter) CountAll() int { return int(m.coreCount.Load()) }
 
-// CountIdle returns the cores that no goroutine but the caller uses or waits for. GOMAXPROCS alone would not do, because
-// it includes diskThreads. A goroutine in a system call that can block counts as idle.
+// CountIdle returns the cores less the goroutines, but the caller, that run or are runnable. GOMAXPROCS alone would not
+// do, because it includes diskThreads. A goroutine in a system call that can block does not count.
 func (m *CoreMeter) CountIdle() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	metrics.Read(m.samples)
 	threadCount := int(m.samples[0].Value.Uint64())
 	busyCount := int(m.samples[1].Value.Uint64()+m.samples[2].Value.Uint64()) - 1
-	return max(min(threadCount, m.CountAll())-busyCount, 0)
+	return min(threadCount, m.CountAll()) - busyCount
 }

@@ -75,6 +75,12 @@ func (g *threadGovernor) run(ctx context.Context) {
 		sampleTime, cpuTime = time.Now(), readCPUTime()
 		usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))
 		g.addSample(max(usedCores, float64(runtime.NumGoroutine())/goroutinesPerCore))
+		// The affinity can shrink after the start. Threads without a core would all serve the garbage collector.
+		if coreCount := countAllowedCores(); coreCount < minThreads {
+			g.count = min(g.count, coreCount+diskThreads)
+		} else {
+			g.count = min(g.count, coreCount)
+		}
 		if g.count != previousCount {
 			runtime.GOMAXPROCS(g.count)
 		}
