@@ -10,7 +10,7 @@ import (
 
 // MaxQueueDelay is the wait for the CPU from which a client's call is refused. A refusal is cheaper than the call, so that
 // wait stops growing there.
-const MaxQueueDelay = 500 * time.Millisecond
+const MaxQueueDelay = time.Second
 
 const (
 	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.

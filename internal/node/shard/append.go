@@ -109,9 +109,13 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 	}
 	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize),
 		offers...)
+	var refusal error
 	for i, request := range requests {
 		if !decisions[i].IsAdmitted {
-			addFailure(request.RequestID, errOverloaded)
+			if refusal == nil {
+				refusal = newOverloadError(request.Origin.QueueDelay)
+			}
+			addFailure(request.RequestID, refusal)
 		}
 	}
 	if len(failures) > 0 {
@@ -152,6 +156,15 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 	if len(failures) > 0 {
 		owner.sink.CompleteAppends(failures)
 	}
+}
+
+// newOverloadError delays the retry of an append by as long as it has waited to be read. With thousands of publishers,
+// a refusal costs almost as much as a commit, and earlier retries would multiply the load.
+func newOverloadError(queueDelay time.Duration) error {
+	if queueDelay < time.Millisecond {
+		return errOverloaded
+	}
+	return newBusyError(errOverloaded.Message, time.Duration(errOverloaded.RetryAfterMs)*time.Millisecond+queueDelay)
 }
 
 // estimateBytes returns about the size of the entry payload.
