@@ -35,7 +35,9 @@ func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) er
 		return nil
 	}
 	maxWait := admission.MaxQueueDelay - call.QueueDelay()
-	work := cpusched.Work{Class: cpusched.Read, Tenant: s.guard.GetCaller(ctx).GetTokenName(), Cost: cost, MaxWait: maxWait}
+	work := cpusched.Work{
+		Class: cpusched.Read, Tenant: s.guard.GetCaller(ctx).GetTokenName(), Cost: cost, Policy: cpusched.Refuse, MaxWait: maxWait,
+	}
 	if maxWait <= 0 || s.cpu.Acquire(work) >= maxWait {
 		return errNoCPU
 	}

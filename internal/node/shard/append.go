@@ -164,7 +164,7 @@ func newOverloadError(queueDelay time.Duration) error {
 	if queueDelay < time.Millisecond {
 		return errOverloaded
 	}
-	return newBusyError(errOverloaded.Message, time.Duration(errOverloaded.RetryAfterMs)*time.Millisecond+queueDelay)
+	return newBusyError(overloadMessage, overloadRetryDelay+queueDelay)
 }
 
 // estimateBytes returns about the size of the entry payload.

@@ -14,9 +14,11 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
+const overloadMessage, overloadRetryDelay = "the node is overloaded", 50 * time.Millisecond
+
 var (
 	ErrClosed     = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node is stopping")
-	errOverloaded = newBusyError("the node is overloaded", 50*time.Millisecond)
+	errOverloaded = newBusyError(overloadMessage, overloadRetryDelay)
 	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
 	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 		"outcome unknown: the deadline passed or leadership changed before the commit")

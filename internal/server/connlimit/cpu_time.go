@@ -27,6 +27,8 @@ const (
 	acceptsPerGrant = 16
 	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
 	maxHandshakeWait = 2500 * time.Millisecond
+	// maxTimelyWait leaves a request time for its commit before admission.MaxQueueDelay would refuse the next one.
+	maxTimelyWait = 500 * time.Millisecond
 	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
 	maxReadStreak = 8
 	// A QueueDelay from LongQueueDelay means that the node is short of CPU time.
@@ -100,10 +102,10 @@ func (c *Connection) waitForCPU() error {
 		work.Tenant, _, _ = net.SplitHostPort(c.RemoteAddr().String())
 		work.Cost = handshakeCost
 		work.MaxWait = maxHandshakeWait
-		work.IsNewestFirst = true
+		work.Policy = cpusched.RefuseOldest
 	}
 	c.cpu.hasStarted = true
-	if wait := c.acquireCPU(work); work.MaxWait > 0 && wait >= work.MaxWait {
+	if wait := c.acquireCPU(work); work.Policy == cpusched.RefuseOldest && wait >= work.MaxWait {
 		return errLateHandshake
 	}
 	return nil
@@ -117,7 +119,10 @@ func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
 
 // describeWork takes the unpaid cost.
 func (c *Connection) describeWork() cpusched.Work {
-	work := cpusched.Work{Class: cpusched.Append, Cost: max(time.Duration(c.cpu.unpaidCost.Swap(0)), readCost)}
+	work := cpusched.Work{
+		Class: cpusched.Append, Cost: max(time.Duration(c.cpu.unpaidCost.Swap(0)), readCost),
+		Policy: cpusched.Defer, MaxWait: maxTimelyWait,
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	work.Tenant = c.lastCaller.GetTokenName()

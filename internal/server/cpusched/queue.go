@@ -16,13 +16,19 @@ type waiter struct {
 
 var waiters = sync.Pool{New: func() any { return &waiter{granted: make(chan time.Duration, 1)} }}
 
+func newWaiter(work Work, now time.Duration) *waiter {
+	created := waiters.Get().(*waiter)
+	created.work, created.enqueueTime = work, now
+	return created
+}
+
 func (w *waiter) waitForGrant() time.Duration {
 	defer waiters.Put(w)
 	return <-w.granted
 }
 
 func (w *waiter) isExpired(now time.Duration) bool {
-	return w.work.MaxWait > 0 && now-w.enqueueTime >= w.work.MaxWait
+	return w.work.Policy != Wait && now-w.enqueueTime >= w.work.MaxWait
 }
 
 // tenantQueue lists the waiters of one tenant, oldest first. It is never empty.
@@ -34,7 +40,7 @@ type tenantQueue struct {
 
 // takeWaiter removes the waiter that is served next.
 func (q *tenantQueue) takeWaiter(now time.Duration) (taken *waiter) {
-	if oldest := q.waiters[0]; oldest.work.IsNewestFirst && !oldest.isExpired(now) {
+	if oldest := q.waiters[0]; oldest.work.Policy == RefuseOldest && !oldest.isExpired(now) {
 		taken, q.waiters = q.waiters[len(q.waiters)-1], q.waiters[:len(q.waiters)-1]
 	} else {
 		taken, q.waiters = oldest, q.waiters[1:]
@@ -74,45 +80,52 @@ func (q *classQueue) charge(cost time.Duration) {
 	q.grantedTime += cost
 }
 
-func (q *classQueue) addWaiter(work Work, now time.Duration) *waiter {
-	added := waiters.Get().(*waiter)
-	added.work, added.enqueueTime = work, now
+func (q *classQueue) addWaiter(added *waiter) {
 	q.waitingCount++
-	if tenant := q.tenants[work.Tenant]; tenant != nil {
+	if tenant := q.tenants[added.work.Tenant]; tenant != nil {
 		tenant.waiters = append(tenant.waiters, added)
-		return added
+		return
 	}
 	if q.tenants == nil {
 		q.tenants = make(map[string]*tenantQueue)
 	}
 	// Its first work counts in advance, because a tenant without a waiter leaves no record of what it has used.
-	tenant := &tenantQueue{waiters: []*waiter{added}, virtualTime: q.virtualTime + work.Cost}
-	q.tenants[work.Tenant] = tenant
+	tenant := &tenantQueue{waiters: []*waiter{added}, virtualTime: q.virtualTime + added.work.Cost}
+	q.tenants[added.work.Tenant] = tenant
 	heap.Push(&q.order, tenant)
-	return added
 }
 
-// grantWaiters spends the credit.
-func (q *classQueue) grantWaiters(now time.Duration) {
+// grantWaiters spends the credit, and moves deferred work to lateQueue.
+func (q *classQueue) grantWaiters(now time.Duration, lateQueue *classQueue) {
 	for q.waitingCount > 0 && q.credit > 0 {
 		tenant := q.order[0]
-		granted := tenant.takeWaiter(now)
-		wait := max(now-granted.enqueueTime, 0)
-		cost := granted.work.Cost
-		if granted.isExpired(now) {
-			cost = expiredCost
-		}
-		q.charge(cost)
+		taken := tenant.takeWaiter(now)
 		q.waitingCount--
-		q.waitedTime += wait
 		q.virtualTime = tenant.virtualTime
-		tenant.virtualTime += cost
+		tenantName := taken.work.Tenant // taken is reused after its grant.
+		switch {
+		case !taken.isExpired(now):
+			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost)
+		case taken.work.Policy == Defer:
+			taken.work.Policy = Wait
+			lateQueue.addWaiter(taken)
+		default:
+			tenant.virtualTime += q.grantWaiter(now, taken, refusalCost)
+		}
 		if len(tenant.waiters) == 0 {
-			delete(q.tenants, granted.work.Tenant)
+			delete(q.tenants, tenantName)
 			heap.Pop(&q.order)
 		} else {
 			heap.Fix(&q.order, 0)
 		}
-		granted.granted <- wait
 	}
+}
+
+// grantWaiter returns cost.
+func (q *classQueue) grantWaiter(now time.Duration, granted *waiter, cost time.Duration) time.Duration {
+	wait := max(now-granted.enqueueTime, 0)
+	q.charge(cost)
+	q.waitedTime += wait
+	granted.granted <- wait
+	return cost
 }

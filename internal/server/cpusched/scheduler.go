@@ -18,27 +18,29 @@ const (
 	Read
 	// Connect is for a connection until its first authenticated call.
 	Connect
+	// late is for the work that Defer has moved out of its class.
+	late
 	classCount
 )
 
 // String returns the label of the class in metrics.
-func (c Class) String() string { return [classCount]string{"append", "read", "connect"}[c] }
+func (c Class) String() string { return [classCount]string{"append", "read", "connect", "late"}[c] }
 
 // weights divide the granted time among the classes that compete for it.
-var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3}
+var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 2}
 
 // Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
 const Quantum = 800 * time.Microsecond
 
 const (
-	weightSum = 16
+	weightSum = 18
 	// pollInterval is the time between two checks for an idle core while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
 	// guaranteedDivisor is the inverse of the share of the cores that is granted while all are in use.
 	guaranteedDivisor = 4
-	// expiredCost replaces the cost of work that has exceeded its Work.MaxWait.
-	expiredCost = 10 * time.Microsecond
+	// refusalCost replaces the cost of work that is refused.
+	refusalCost = 10 * time.Microsecond
 )
 
 // Cores describes the cores that the process can use.
@@ -49,6 +51,23 @@ type Cores interface {
 	CountIdle() int
 }
 
+// Policy selects the work that is served when there is more than the CPU has time for. Served in the order of arrival, all
+// of it would be too late.
+type Policy uint8
+
+// The policies.
+const (
+	// Wait ignores Work.MaxWait.
+	Wait Policy = iota
+	// Refuse is for a caller that refuses the work after Work.MaxWait, at little cost.
+	Refuse
+	// RefuseOldest is Refuse that serves the newest work first, for clients that give up after an unknown time.
+	RefuseOldest
+	// Defer is for work whose refusal is not cheap. After Work.MaxWait it gets only a minor share of the time, so that
+	// the rest goes to work that can still succeed.
+	Defer
+)
+
 // Work is a request for CPU time.
 type Work struct {
 	Class Class
@@ -56,11 +75,9 @@ type Work struct {
 	Tenant string
 	// Cost is an estimate of the CPU time.
 	Cost time.Duration
-	// MaxWait, unless zero, is the wait from which the caller refuses the work.
+	// Policy applies to work that waits for longer than MaxWait.
+	Policy  Policy
 	MaxWait time.Duration
-	// IsNewestFirst serves the tenant's latest work first, because its clients give up after a time that is unknown. It
-	// requires MaxWait.
-	IsNewestFirst bool
 }
 
 // Scheduler is safe for concurrent use. A nil Scheduler grants everything at once.
@@ -85,7 +102,7 @@ func New(cores Cores) *Scheduler {
 }
 
 // Acquire returns once work may run, with the time that it has waited. The caller must hold no lock. The wait cannot be
-// cancelled: it is short for expired work, and otherwise bounded by the guaranteed share.
+// cancelled: the guaranteed share bounds it.
 func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	if s == nil {
 		return 0
@@ -101,7 +118,8 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 		s.mutex.Unlock()
 		return 0
 	}
-	queued := class.addWaiter(work, now)
+	queued := newWaiter(work, now)
+	class.addWaiter(queued)
 	if !s.isPolling {
 		s.isPolling = true
 		go s.pollUntilEmpty()
@@ -141,7 +159,7 @@ func (s *Scheduler) grantWork() (hasWaiters bool) {
 		var waitingWeight time.Duration
 		for index := range s.classes {
 			class := &s.classes[index]
-			class.grantWaiters(now)
+			class.grantWaiters(now, &s.classes[late])
 			if class.waitingCount > 0 {
 				waitingWeight += weights[index]
 			}
