@@ -12,7 +12,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
@@ -75,7 +74,7 @@ func TestFewStreamsDecodeAtOnce(t *testing.T) {
 			}))
 		}
 		require.Eventually(t, func() bool { return submittedCount.Load() >= maxDecodingStreams }, waitTimeout, waitInterval)
-		time.Sleep(10 * connlimit.PausePollInterval)
+		time.Sleep(50 * time.Millisecond)
 		blockedCount := submittedCount.Load()
 		close(resumed)
 		require.EqualValues(t, maxDecodingStreams, blockedCount)

@@ -109,7 +109,7 @@ func TestConnectionDoesNotReadWhileAStreamWaits(t *testing.T) {
 	_, err = sender.Write([]byte{1})
 	require.NoError(t, err)
 
-	const waitDuration = 10 * PausePollInterval
+	const waitDuration = 10 * minPausePollInterval
 	connection := accepted.(*Connection)
 	startTime := time.Now()
 	connection.AddWaitingStreams(1)

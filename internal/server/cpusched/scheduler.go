@@ -27,13 +27,13 @@ const (
 func (c Class) String() string { return [classCount]string{"append", "read", "connect", "late"}[c] }
 
 // weights divide the granted time among the classes that compete for it.
-var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 2}
+var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 4}
 
 // Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
 const Quantum = 800 * time.Microsecond
 
 const (
-	weightSum = 18
+	weightSum = 20
 	// pollInterval is the time between two checks for an idle core while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
