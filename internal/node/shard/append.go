@@ -101,6 +101,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		}
 		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
 	}
+	s.set.loop.cycle.recordQueueDelay(requests[0].Origin.QueueDelay)
 	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
 		offers = append(offers, admission.Request{
