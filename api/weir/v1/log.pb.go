@@ -741,7 +741,7 @@ func (x *StreamAppend) GetTokenHash() string {
 type AppendStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*AppendResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	// NodeTime.elapsed_ms when the node sent this response. It is 0 from a node of v0.1.0.
+	// NodeTime.elapsed_ms when the node sent this response.
 	NodeTimeMs uint64 `protobuf:"varint,2,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
 	// The node has received a probe since its last response.
 	AnswersProbe bool `protobuf:"varint,3,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
