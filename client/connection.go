@@ -65,6 +65,7 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	s.recordDial()
+	s.isDialed.Store(true)
 	context.AfterFunc(s.lifetime, func() { _ = netConn.Close() })
 	observed := &observedConnection{Conn: socket.Wrap(netConn), receivedBytes: &s.receivedBytes}
 	observed.reader = bufio.NewReaderSize(observed.Conn, readBufferBytes)

@@ -19,9 +19,11 @@ const (
 	maxEntrySessions = 2
 	// A node that has accepted a connection and not answered may be frozen, or have a queue of handshakes. The client
 	// tries a second one after up to hedgeDelay, and a third after half of that again.
-	hedgeDelay            = 900 * time.Millisecond
-	maxConnectingSessions = 3
-	// The pause after a failed connection doubles from minConnectBackoff, once every known node has failed.
+	hedgeDelay    = 900 * time.Millisecond
+	maxHandshakes = 3
+	// A host that has not accepted the connection after dialDelay is not merely busy, so the client tries the next one.
+	dialDelay = 300 * time.Millisecond
+	// The pause after a failed connection doubles from minConnectBackoff, once a few nodes have failed.
 	minConnectBackoff, maxConnectBackoff = 50 * time.Millisecond, 400 * time.Millisecond
 	// The time between two reviews of the sessions is random, so that clients that started together drift apart.
 	minReviewInterval, maxReviewInterval = 2 * time.Second, 8 * time.Second
@@ -62,7 +64,7 @@ type entrySet struct {
 	mutex                sync.Mutex
 	isClosed             bool
 	sessions, connecting []*session
-	// connectTime is the start of the oldest of connecting, and nextConnectTime the end of the backoff.
+	// connectTime is the start of the latest of connecting, and nextConnectTime the end of the backoff.
 	connectTime, nextConnectTime time.Duration
 	// needsSession is true from the demand for one more session until it exists.
 	needsSession bool
@@ -126,13 +128,9 @@ func (e *entrySet) demandSession() {
 
 // connectNodes opens the connections that the demand needs and the budget allows. It requires e.mutex.
 func (e *entrySet) connectNodes() {
-	for e.needsSession && !e.isClosed && len(e.connecting) < maxConnectingSessions {
+	for e.needsSession && !e.isClosed {
 		now := e.client.getTime()
-		dueTime := e.nextConnectTime
-		if len(e.connecting) > 0 {
-			dueTime = max(dueTime, e.connectTime+hedgeDelay*time.Duration(len(e.connecting)+1)/2)
-		}
-		if now < dueTime {
+		if dueTime := max(e.nextConnectTime, e.computeHedgeTime()); now < dueTime {
 			e.connectTimer.Reset(dueTime - now)
 			return
 		}
@@ -140,10 +138,28 @@ func (e *entrySet) connectNodes() {
 		if target == nil {
 			return
 		}
-		if len(e.connecting) == 0 {
-			e.connectTime = now - rand.N(hedgeDelay/4)
-		}
+		e.connectTime = now - rand.N(dialDelay/2)
 		e.openSession(target)
+	}
+}
+
+// computeHedgeTime returns when the client stops waiting only for the connections under way. It requires e.mutex.
+func (e *entrySet) computeHedgeTime() time.Duration {
+	dialedCount := 0
+	for _, pending := range e.connecting {
+		if pending.isDialed.Load() {
+			dialedCount++
+		}
+	}
+	switch {
+	case len(e.connecting) == 0:
+		return 0
+	case dialedCount >= maxHandshakes:
+		return e.connectTime + connectTimeout
+	case !e.connecting[len(e.connecting)-1].isDialed.Load():
+		return e.connectTime + dialDelay
+	default:
+		return e.connectTime + hedgeDelay/time.Duration(dialedCount)
 	}
 }
 
@@ -221,7 +237,7 @@ func (e *entrySet) removeSession(ended *session) {
 		e.connecting = slices.DeleteFunc(e.connecting, isEnded)
 		e.lastFailure = ended.node.describeOutage()
 		e.failureCount++
-		if excessCount := e.failureCount - min(len(e.client.listNodes()), maxConnectingSessions); excessCount >= 0 {
+		if excessCount := e.failureCount - min(len(e.client.listNodes()), maxHandshakes); excessCount >= 0 {
 			e.nextConnectTime = e.client.getTime() + addJitter(min(minConnectBackoff<<min(excessCount, 10), maxConnectBackoff))
 			e.needsSession = false // A caller that still waits asks again.
 		}

@@ -58,6 +58,8 @@ type session struct {
 	hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
+	// isDialed means that the node's host has accepted the connection.
+	isDialed atomic.Bool
 	// isSilent means that nothing has arrived for as long as makes a probe late.
 	isSilent atomic.Bool
 	// hasNamedCluster means that a response had a cluster ID.
@@ -113,8 +115,8 @@ type session struct {
 	probeStartBytes, queuedBytes int64
 	// callCount counts the unary calls and the readers that wait for the node.
 	callCount int
-	// wasUsed is set by each append and call, and cleared by closeIfUnused.
-	wasUsed bool
+	// wasUsed is set by each append, and cleared by closeIfUnused. hasServedCall is set by the first call.
+	wasUsed, hasServedCall bool
 	// streamCount and standbyAddresses are the latest that an entry node has reported.
 	streamCount      int
 	standbyAddresses []string
@@ -310,11 +312,12 @@ func deliverResults(answered []attempt, results []weirv1.AppendResult) {
 	}
 }
 
-// closeIfUnused ends s if it has had no append or call since the previous call of this method.
+// closeIfUnused ends s if it has had no append since the previous call of this method. One that has served a read
+// stays, because a reader may have a stream on it.
 func (s *session) closeIfUnused() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.wasUsed && s.attempts.isEmpty() && s.callCount == 0 {
+	if !s.wasUsed && s.attempts.isEmpty() && !s.hasServedCall {
 		s.ended = true
 		s.end(errPathChanged)
 	}

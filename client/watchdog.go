@@ -56,7 +56,7 @@ func (s *session) beginCall() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.callCount++
-	s.wasUsed = true
+	s.hasServedCall = true
 	s.startWatchdog()
 }
 

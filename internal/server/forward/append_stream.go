@@ -39,8 +39,8 @@ type appendStream struct {
 	requestDue chan struct{}
 
 	mutex sync.Mutex
-	// leaderTimeMs is the leader's clock in the response that arrived at responseTime. It is 0 before the first one, and
-	// for a node of v0.1.0. The stream then accepts no append.
+	// leaderTimeMs is the leader's clock in the response that arrived at responseTime. It is 0 before the first one.
+	// The stream then accepts no append.
 	leaderTimeMs  uint64
 	responseTime  time.Time
 	lastRequestID uint64

@@ -18,12 +18,11 @@ type clockCache struct {
 }
 
 type clockReading struct {
-	// nodeTime is nil for a node of v0.1.0.
 	nodeTime    *weirv1.NodeTime
 	receiveTime time.Time
 }
 
-// estimateTime returns a time that the clock of node has reached, or nil if the node reports none.
+// estimateTime returns a time that the clock of node has reached.
 func (c *clockCache) estimateTime(
 	ctx context.Context, node ids.NodeID, client weirv1.LogServiceClient,
 ) (*weirv1.NodeTime, error) {
@@ -41,11 +40,8 @@ func (c *clockCache) estimateTime(
 			c.readings.Store(node, reading)
 		}
 	}
-	if reading.nodeTime == nil {
-		return nil, nil
-	}
-	elapsedMs := reading.nodeTime.ElapsedMs + uint64(time.Since(reading.receiveTime).Milliseconds())
-	return &weirv1.NodeTime{ClockId: reading.nodeTime.ClockId, ElapsedMs: elapsedMs}, nil
+	elapsedMs := reading.nodeTime.GetElapsedMs() + uint64(time.Since(reading.receiveTime).Milliseconds())
+	return &weirv1.NodeTime{ClockId: reading.nodeTime.GetClockId(), ElapsedMs: elapsedMs}, nil
 }
 
 // discardReading forgets the clock of a node that may have restarted.

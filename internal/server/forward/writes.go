@@ -22,9 +22,7 @@ func Append(
 		call.keyedSendTime = clientSendTime
 	}
 	call.setSendTime = func(sendTime *weirv1.NodeTime) {
-		if sendTime != nil {
-			sendTime.ElapsedMs -= min(uint64(call.computeKeyedAge().Milliseconds()), sendTime.ElapsedMs-1) // No reading is 0.
-		}
+		sendTime.ElapsedMs -= min(uint64(call.computeKeyedAge().Milliseconds()), sendTime.ElapsedMs-1) // No reading is 0.
 		request.SendTime = sendTime
 	}
 	if call.keyedSendTime.IsZero() {

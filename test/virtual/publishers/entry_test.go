@@ -135,3 +135,32 @@ func TestPublishersSpreadBeyondTheirOnlyServer(t *testing.T) {
 		require.Zero(t, waitForResult().CountMissed())
 	})
 }
+
+func TestNewClientPassesOverServersThatDoNotAnswer(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog)
+		others := c.ListOthers(c.FindLeader(testLog))
+		c.Network.SetLinks([]string{publisherHost}, virtual.ListNames(others...), network.Conditions{IsDropping: true})
+		for range 20 {
+			_, err := c.NewClient(publisherHost).Append(t.Context(), testLog, client.Record{})
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestOccasionalReaderKeepsItsConnection(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog)
+		addIdleClients(t, c)
+		var meter trafficMeter
+		publisher := c.NewClient(publisherHost, meter.newDialer(c))
+		for range 4 {
+			_, err := publisher.Append(t.Context(), testLog, client.Record{})
+			require.NoError(t, err)
+			_, err = publisher.Read(t.Context(), testLog, client.Position{}, 1)
+			require.NoError(t, err)
+			time.Sleep(20 * time.Second)
+		}
+		require.EqualValues(t, 2, meter.connectionCount.Load(), "the entry node and the leader")
+	})
+}
