@@ -95,14 +95,15 @@ func TestFastPublisherConnectsDirectlyAndFallsBackToItsEntryNode(t *testing.T) {
 	virtual.Run(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
 		addIdleClients(t, c)
 		var meter trafficMeter
-		publisher := c.NewClient(publisherHost, meter.newDialer(c))
-		waitForResult := c.StartLoadFrom(publisher, loadgen.Config{
+		publisher := loadgen.StreamAppender{Client: c.NewClient(publisherHost, meter.newDialer(c))}
+		waitForResult := c.StartLoad(loadgen.Config{
+			NewAppender: func() (loadgen.Appender, error) { return publisher, nil }, StartsCold: true,
 			Logs: 20, RecordBytes: 16, Verify: true, Steps: []loadgen.Step{
 				{Rate: 5, Duration: 30 * time.Second}, {Rate: 500, Duration: 15 * time.Second},
 			},
 		})
 		time.Sleep(29 * time.Second)
-		const baseCount = 3 // Two entry nodes, and the connection of Admin.
+		const baseCount = 2 // The entry node and the standby.
 		require.EqualValues(t, baseCount, meter.openCount.Load())
 		time.Sleep(12 * time.Second)
 		require.EqualValues(t, baseCount+len(c.Nodes), meter.openCount.Load())
