@@ -157,3 +157,28 @@ func TestSourceTrimAfterASealThatNoCheckpointCovers(t *testing.T) {
 		restarted.close()
 	}
 }
+
+// A new replica would otherwise report a digest that the survivor does not find in its store.
+func TestSalvageThatEndsAfterAHeaderHasTheHashOfTheLastRecords(t *testing.T) {
+	for _, legacyCount := range []int{0, 20} {
+		h := newHistoryInFormat(t, 1, legacyCount, false)
+		h.addUpgrade(t)
+		fs := vfs.NewMemFS()
+		n := startReplica(t, fs, h, h.getLastIndex())
+		expectedHash := n.getEnd().Hash
+		h.addAppends(t, 1, 1000)
+		n.applyUpTo(testLog, h, h.getLastIndex())
+		n.waitForTrim()
+		n.close()
+		require.NoError(t, fs.RemoveAll("/wal"))
+		paths := listSegments(t, fs)
+		require.NoError(t, fs.FlipBit(paths[len(paths)-1], 500))
+
+		salvaged, err := startReplica(t, fs, h, 0).CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
+		require.NoError(t, err)
+		state, err := decodeAppliedState(salvaged)
+		require.NoError(t, err)
+		require.True(t, state.sequencer.IsSegmentOpen())
+		require.Equal(t, expectedHash, state.recordsHash, "legacyCount=%d", legacyCount)
+	}
+}

@@ -22,7 +22,8 @@ func (s *Store) DescribeEnd() (StreamEnd, error) {
 	extent := s.Extent()
 	description := StreamEnd{RecordsHash: extent.End.Hash}
 	var hasRecords bool
-	for end := extent.End; end.Byte > extent.Start.Byte && (description.LastSeal == nil || !hasRecords); {
+	end := extent.End
+	for end.Byte > extent.Start.Byte && (description.LastSeal == nil || !hasRecords) {
 		v, err := s.getView(extent.End, func(p Position) bool { return p.Byte >= end.Byte })
 		if err != nil {
 			return description, err
@@ -45,6 +46,9 @@ func (s *Store) DescribeEnd() (StreamEnd, error) {
 		}
 		hasRecords = hasRecords || recordsEnd.Byte > 0
 		end = v.start
+	}
+	if !hasRecords {
+		description.RecordsHash = end.Hash
 	}
 	if !description.HasProgress {
 		return description, nil
