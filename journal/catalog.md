@@ -96,3 +96,8 @@ drop a thousand moves. It compares only the placement, copies it into the newest
 Changes of nodes still conflict with each other, and two changes of one log do. Each change costs the leader one more confirmation by a majority.
 
 The tests are in `test/virtual/busy_catalog_test.go`. Half of the seeded runs change the catalog ten times a second.
+
+Those runs found two more faults in their first hundred seeds. To confirm a suspect replica of the catalog, the controller moves the catalog's leader, at most
+every 3 s. But that move replaces the controller and its timer, and each change starts a round, so the leader moved ten times a second and the replica never caught up.
+A new controller now counts its start as the last election. And `weir verify` failed on a pooled connection in its backoff, just after the status had reached that
+node on a new one. It now falls back in the same way.

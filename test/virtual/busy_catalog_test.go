@@ -235,3 +235,26 @@ func TestRepeatedProposalHasTheOutcomeOfTheFirstToArrive(t *testing.T) {
 		require.Len(t, response.Tokens, 2)
 	})
 }
+
+// An election of the catalog's leader starts a new controller, and each change starts a round.
+func TestSuspectReplicaOfABusyCatalogIsConfirmed(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, busyLog)
+		restored := c.FindReplicas(catalog.CatalogLogName)[2]
+		startChanges(t, c, 25*time.Millisecond, newLogUpdate(busyLog))
+		restored.Terminate()
+		backup := restored.Disk.Clone()
+		restored.Disk = disk.New()
+		require.NoError(t, restored.Disk.RestoreFiles(backup, false))
+		c.Network.SetLinks(ListNames(restored), ListNames(c.ListOthers(restored)...), network.Conditions{Delay: 30 * time.Millisecond})
+		time.Sleep(time.Second)
+		restored.Start()
+		time.Sleep(10 * time.Second)
+		description, err := c.Admin().DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: catalog.CatalogLogName})
+		require.NoError(t, err)
+		for _, replica := range description.Replicas {
+			require.Equal(t, "replicating", replica.State, replica.Node)
+			require.Less(t, replica.Term, uint64(6), replica.Node)
+		}
+	})
+}

@@ -76,7 +76,7 @@ func newRound(c *Controller, now time.Duration) *round {
 	return &round{Controller: c, now: now, plan: Plan{Transfers: map[ids.NodeID][]*clusterv1.LeaderTransfer{}}}
 }
 
-// PlanRound runs one round, in a time that is linear in the number of nodes and awake logs. now is monotonic.
+// PlanRound runs one round, in a time that is linear in the number of nodes and awake logs. now is the time since New.
 func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports Reports) Plan {
 	r := newRound(c, now)
 	r.recordInputs(state, reports)

@@ -78,6 +78,10 @@ func (r *round) planLeaders() {
 // the election proves that the new leader has whatever the replica may have forgotten, and the replica
 // follows again with the data that it has.
 func (r *round) planUnanimousElection(log *logHistory) {
+	// An election of the catalog's leader replaces the controller, so its start counts as the last one.
+	if log.ID == ids.CatalogLog {
+		log.nextElectionAt = max(log.nextElectionAt, unanimousElectionInterval)
+	}
 	if r.now < log.nextElectionAt ||
 		slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
 		return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -182,6 +183,26 @@ func checkRollbackMarks(surveyed *survey, log *catalog.Log) string {
 	return ""
 }
 
+// callComputeHashes falls back to a new connection, like the status calls by which the node was found running.
+func (s *Service) callComputeHashes(
+	ctx context.Context, id ids.NodeID, request *weirv1.ComputeHashesRequest,
+) (*weirv1.ComputeHashesResponse, error) {
+	client, err := s.dialNode(id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.ComputeHashes(ctx, request)
+	if grpcstatus.Code(err) != codes.Unavailable {
+		return response, err
+	}
+	connection, err := s.cluster.DialNewConnection(id)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return weirv1.NewAdminServiceClient(connection).ComputeHashes(ctx, request)
+}
+
 // compareHashes sets the failure of each log whose hashes differ or are missing, and returns the latter.
 func (s *Service) compareHashes(ctx context.Context, verifications []*verification) (incomplete []*verification) {
 	ranges := map[ids.NodeID][]*weirv1.HashRange{}
@@ -192,11 +213,7 @@ func (s *Service) compareHashes(ctx context.Context, verifications []*verificati
 	}
 	hashes, errs := rpc.CallNodes(ctx, slices.Collect(maps.Keys(ranges)), hashTimeout,
 		func(ctx context.Context, id ids.NodeID) (map[ids.LogID]*weirv1.ReplicaHash, error) {
-			client, err := s.dialNode(id)
-			if err != nil {
-				return nil, err
-			}
-			response, err := client.ComputeHashes(ctx, &weirv1.ComputeHashesRequest{Ranges: ranges[id]})
+			response, err := s.callComputeHashes(ctx, id, &weirv1.ComputeHashesRequest{Ranges: ranges[id]})
 			byLog := map[ids.LogID]*weirv1.ReplicaHash{}
 			for _, hash := range response.GetHashes() {
 				byLog[ids.LogID(hash.LogId)] = hash

@@ -56,3 +56,20 @@ func TestVerifyOfAllLogsCoversTheCatalog(t *testing.T) {
 		require.Empty(t, verifyLogs(testLog))
 	})
 }
+
+// Calls on a pooled connection that was refused keep failing while its next attempt waits for a retransmission.
+func TestVerifyReachesANodeThatHasJustRestarted(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
+		for index := range 10 {
+			f.Nodes[1].Kill()
+			f.fetchStatus()
+			f.Isolate(f.Nodes[1])
+			time.Sleep(time.Second + time.Duration(index)*300*time.Millisecond)
+			f.Network.Heal()
+			f.Nodes[1].Start()
+			f.WaitUntilHealthy()
+			f.VerifyReplicas()
+		}
+	})
+}
