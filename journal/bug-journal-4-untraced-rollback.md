@@ -32,7 +32,7 @@ Evidence outside the volume was weighed, and not used:
 ## Checked again for v0.4.0
 
 The reason stands. A rolled-back volume is a state that the node really had, so its frames name the right log, history and position, and its seals and
-manifest agree with them. The two runs of the model still end with equal disks.
+manifest agree with them. The two runs of the model still end with equal disks. No recovery is recorded, so the lost offsets are used again.
 
 An object store would be the first witness outside the nodes. It could show the loss of records that were uploaded, and supply them, but not
 of those from the last seconds, and an election must not wait for it.

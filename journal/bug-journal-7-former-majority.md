@@ -28,3 +28,5 @@ A new kind of stream request, from cluster version 3 on, and one probe a second 
 The reason stands. The former majority sees the same messages whether the others are dead or have recovered the log, and must acknowledge in the first
 case. Frames that name their history tell the two sides' records apart afterwards, not during the partition. An object store that both sides reach
 could hold a fence, but an append must not wait for it, and a partition can include it.
+
+The two sides no longer acknowledge the same offsets for different records, because the recovered log [skips ahead](offset-reuse.md).

@@ -29,4 +29,7 @@ The reason does not depend on a format. Two designs would pass the test, and onl
 and a survivor that copies the records of returned replicas before it serves. Whatever the last step is, the majority can return during it, and the
 command cannot tell that from a return just after its end. Refusing until the majority answers is the state that the operator has asked to leave.
 
+What the design does remove is the wrong answer that followed: the recovered log [skips the offsets](offset-reuse.md) of the archived records, so none
+of them comes to name another record.
+
 The conditions on catalog changes do not widen the window: a recovery is planned again after any change of its log or of a node.

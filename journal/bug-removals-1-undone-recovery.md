@@ -15,6 +15,10 @@ That rule needed the node's copy of the replaced catalog, so the loss remained w
 of its last recovery too; see [removals-5](bug-removals-5-later-directory.md). Its term cannot replace that mark, because cluster version 1 records no
 recovery, so every replica of such a log would be archived.
 
-**Cost.** A log's last replica [waits for a recovery](bug-survivors-2-lagging-catalog.md). A recovery under v0.2.0 left no mark, and still needs the `catalog` files.
+**Cost.** A log's last replica [waits for a recovery](bug-survivors-2-lagging-catalog.md).
+
+A recovery under v0.2.0 left no mark. That case outlived the mixed clusters of older-nodes, because it is stored, and a test with the mark cleared still lost the
+record. Each start records the generation that the catalog lists, so that now stands in for a missing mark. Only a directory of v0.2.0 that loses its
+`catalog` files before any later release has run on it keeps no evidence.
 
 **Tests.** `TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog`, `TestSurvivorOfAnUndoneRecoveryIsArchived`, `TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived`.

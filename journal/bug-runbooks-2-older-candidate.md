@@ -20,3 +20,5 @@ would stop the restore of one node whenever they have the longest log.
 waits only if both halves have a suspect majority. A candidate of v0.1.0 has no such check. Upgrading each node before it starts on its copy avoids all three.
 
 **Test.** `TestEveryVoteMakesAnOlderCandidateCheckForARestrictedQuorum`.
+
+**In v0.4.0.** The flag and its test are gone: [no node of v0.2.0 runs beside this release](cluster-version.md#rolling-upgrades-from-one-release).

@@ -17,3 +17,5 @@ erases its replica if a deletion without `--force` has already marked the log.
 
 **Test.** `TestForcedDeletionSetsNoMarkAtClusterVersion2`.
 `TestForcedDeletionThroughAReleasedNodeLeavesAnArchive` shows the first limit with the binary of v0.2.0, as an expected failure (older-nodes).
+
+**In v0.4.0.** That branch and both limits are gone: [no node of v0.2.0 runs beside this release](cluster-version.md#rolling-upgrades-from-one-release).

@@ -74,7 +74,7 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim) {
 	var hasRetention bool
 	err := s.node.InspectReplica(s.node.ctx, log, false, func(r *replica.Replica) { hasRetention = r.HasRetention() })
-	if err == nil && hasRetention && s.node.config.GetClusterVersion() >= ids.ClusterVersion3 {
+	if err == nil && hasRetention {
 		s.Engine.AnnounceSourceTrim(log, trim)
 	}
 }

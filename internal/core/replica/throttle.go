@@ -17,7 +17,7 @@ const (
 
 	baseHintBytesPerSecond = 64 << 10
 	hintStepsPerDoubling   = 8
-	// The last lowHintCount hints are rates below the base. v0.2.0 reads them as rates that no writer reaches.
+	// The last lowHintCount hints are rates below the base.
 	rateHintCount = math.MaxUint8 + 1 - hintFirstRate
 	lowHintCount  = 10 * hintStepsPerDoubling
 

@@ -95,10 +95,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 		refusal.CommitIndex = hosted.replica.Core().CommitIndex()
 		return refusal
 	}
-	var header sequencer.Header
-	if s.set.config.GetClusterVersion() >= ids.ClusterVersion3 {
-		header = sequencer.Header{Producer: convertProducer(update.Producer), SetsRevision: true}
-	}
+	header := sequencer.Header{Producer: convertProducer(update.Producer), SetsRevision: true}
 	var data []byte
 	if update.Offset == nil {
 		data = sequencer.EncodeCursorUpdate(update.Name, nil, header)

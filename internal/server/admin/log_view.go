@@ -106,7 +106,7 @@ func (v *logView) isAvailable() bool {
 
 // findStallCause returns why a log that has a leader with a majority cannot commit appends, or "".
 func (v *logView) findStallCause() string {
-	// A leader of v0.2.0 reports no cause.
+	// A quorum that needs a recovering replica cannot commit, even if the leader reports no cause.
 	if v.leader.GetStallCause() == "" && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
 		return v.isRunning(status) && (status.Recovery == nil || status == v.leader)
 	}) < v.getQuorumSize() {
