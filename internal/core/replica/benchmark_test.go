@@ -270,9 +270,10 @@ func newBenchmarkLoad(c *benchmarkCluster, appendsPerSecond, valueBytes int) *be
 func (l *benchmarkLoad) queueProposals() {
 	for range l.appendsPerStep {
 		i, _ := slices.BinarySearch(l.cumulativeWeights, l.random.Float64()*l.cumulativeWeights[len(l.sequences)-1])
-		producer := sequencer.Producer{ID: 1, Sequence: l.sequences[i], FirstUnacknowledged: l.sequences[i]}
-		l.sequences[i]++
 		n := l.cluster.nodes[i%3]
+		// Each append has one record, so the committed ones end at the next offset.
+		producer := sequencer.Producer{ID: 1, Sequence: l.sequences[i], FirstUnacknowledged: n.members[i].replica.state.NextOffset()}
+		l.sequences[i]++
 		n.proposals = append(n.proposals, benchmarkProposal{
 			n.members[i], encodeAppend(sequencer.Header{Producer: producer}, l.body),
 		})

@@ -25,7 +25,7 @@ func TestFutureTimestampOfAnEvictedProducerBlocksNoOther(t *testing.T) {
 
 func TestSalvagedLogRefusesARetryWithAFutureTimestamp(t *testing.T) {
 	l := createTestLog(t)
-	records := StoredRecords{Timestamp: int64(10 * time.Millisecond), MayHaveRecordProducers: true, IsUpgraded: true}
+	records := StoredRecords{Timestamp: int64(10 * time.Millisecond), IsUpgraded: true}
 	l.applied = NewSalvagedState(records, 1, testKeyWindow)
 	l.state.logState = l.applied.logState
 	l.restart()

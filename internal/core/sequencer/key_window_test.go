@@ -21,7 +21,7 @@ func (l *testLog) advanceTime(duration time.Duration) {
 // salvage replaces both states with what the frames alone give, or together with earlier.
 func (l *testLog) salvage(earlier *AppliedState) {
 	records := StoredRecords{
-		NextOffset: l.state.NextOffset(), TotalBytes: l.state.TotalBytes(), MayHaveKeyExtension: true, Earlier: earlier,
+		NextOffset: l.state.NextOffset(), TotalBytes: l.state.TotalBytes(), Earlier: earlier,
 		IsUpgraded: len(l.frames) > 0, IsSegmentOpen: l.state.IsSegmentOpen(), HistoryNonce: l.state.HistoryNonce(),
 	}
 	if records.IsUpgraded {
@@ -150,10 +150,12 @@ func TestUnchangedWindowExtendsNoKeyFromBeforeAnUpgrade(t *testing.T) {
 }
 
 func TestUnchangedWindowExtendsNoKeyAfterASalvage(t *testing.T) {
-	l := createUpgradedLog(t)
-	expectedCount := l.appendKeyEachSecond(3 * l.keyWindow)
-	l.salvage(nil)
-	require.Equal(t, expectedCount, l.appendKeyEachSecond(l.keyWindow))
+	// A salvage of frames of version 1 resumes a second early, because their expiries were rounded up.
+	for l, marginCount := range map[*testLog]int{createUpgradedLog(t): 0, createTestLog(t): 1} {
+		expectedCount := l.appendKeyEachSecond(3 * l.keyWindow)
+		l.salvage(nil)
+		require.Equal(t, expectedCount+marginCount, l.appendKeyEachSecond(l.keyWindow))
+	}
 }
 
 func TestSalvageWithoutACheckpointKeepsAnExtendedKeyFromBeforeAnUpgrade(t *testing.T) {
@@ -169,6 +171,28 @@ func TestSalvageWithoutACheckpointKeepsAnExtendedKeyFromBeforeAnUpgrade(t *testi
 		l.advanceTime(time.Minute)
 	}
 	require.True(t, l.state.ContainsKey(HashKey("extended")))
+}
+
+// On v0.3.0, a key could precede the entry that extended the earlier ones, whose window the state had not recorded.
+func TestSalvageWithoutACheckpointKeepsAKeyAfterALateExtension(t *testing.T) {
+	for _, hasVersion2Frame := range []bool{false, true} {
+		l := createTestLog(t)
+		l.advanceTime(0)
+		l.commitAppend(Header{Key: HashKey("extended")}, "value")
+		l.keyWindow = time.Hour
+		l.now += time.Second
+		l.commitAppend(Header{Key: HashKey("later")}, "value")
+		l.commit(EncodeControl(CommandExtendKeys, uint64(roundUpToSeconds(testKeyWindow))<<32|3600))
+		if hasVersion2Frame {
+			l.beginHistory()
+			l.commitAppend(Header{}, "value")
+		}
+		l.salvage(nil)
+		l.advanceTime(time.Hour - 2*time.Second)
+		require.Equal(t, 2, l.state.KeyCount())
+		l.advanceTime(3 * time.Second)
+		require.Zero(t, l.state.KeyCount())
+	}
 }
 
 // The entries that v0.3.0 proposed for a raise are lost with the WAL, and the store has only frames of version 1.

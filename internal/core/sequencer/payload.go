@@ -123,7 +123,6 @@ type Producer struct {
 	// number, and 0 follows 2^31-1. FirstUnacknowledged and BeginIndex are then zero.
 	CountsRecords bool
 	// KeepsOutcome makes the log remember whether the append stored its records or repeated a key, for OutcomeRetried.
-	// It needs ids.ClusterVersion3.
 	KeepsOutcome bool
 }
 
@@ -144,7 +143,7 @@ type Header struct {
 	Producer          Producer
 	Key               KeyHash
 	HasExpectedOffset bool
-	// SetsRevision makes a CommandSetCursor give the cursor a revision. It needs ids.ClusterVersion3.
+	// SetsRevision makes a CommandSetCursor give the cursor a revision.
 	SetsRevision   bool
 	ExpectedOffset uint64
 	// Identity is set only with Producer.CountsRecords, which excludes a key and an expected offset.
@@ -182,7 +181,7 @@ func EncodeSetCursor(name string, offset uint64) []byte {
 func EncodeDeleteCursor(name string) []byte { return EncodeCursorUpdate(name, nil, Header{}) }
 
 // EncodeCursorUpdate returns the payload that moves the cursor name to offset, or removes it if offset is nil. header
-// may have Producer and SetsRevision, both of which need ids.ClusterVersion3.
+// may have Producer and SetsRevision.
 func EncodeCursorUpdate(name string, offset *uint64, header Header) []byte {
 	if offset == nil {
 		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: header.Producer}), name...)

@@ -34,7 +34,7 @@ type BatchIdentity struct {
 	MinTimestamp, MaxTimestamp uint64
 	// LastRecordHash is the HashRecord of the last record.
 	LastRecordHash uint32
-	// HasBatchHash selects payload version 3, whose header has a hash of all records. It needs ids.ClusterVersion3.
+	// HasBatchHash selects payload version 3, whose header has a hash of all records.
 	HasBatchHash bool
 }
 

@@ -102,7 +102,7 @@ func TestEvictedRecordProducerStoresOnlyNewRecords(t *testing.T) {
 
 func TestSalvagedLogRefusesRetriesOfRecordProducers(t *testing.T) {
 	l := createTestLog(t)
-	records := StoredRecords{Timestamp: int64(10 * time.Millisecond), MayHaveRecordProducers: true}
+	records := StoredRecords{Timestamp: int64(10 * time.Millisecond)}
 	l.applied = NewSalvagedState(records, 1, testKeyWindow)
 	l.state.logState = l.applied.logState
 	l.restart()

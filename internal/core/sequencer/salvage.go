@@ -18,10 +18,6 @@ type StoredRecords struct {
 	IsUpgraded, IsSegmentOpen bool
 	LogTime                   time.Duration
 	HistoryNonce              uint64
-	// MayHaveRecordProducers means that producers with CountsRecords may have appended. It needs state version 2.
-	MayHaveRecordProducers bool
-	// MayHaveKeyExtension means that a CommandExtendKeys may have been executed. It needs state version 3.
-	MayHaveKeyExtension bool
 	// Gaps are those between the offsets of the frames.
 	Gaps Gaps
 	// Earlier is nil, or the state after some of the records. The result takes over its cursors and what it knows of keys.
@@ -29,6 +25,10 @@ type StoredRecords struct {
 
 	// lastLegacyKey is the newest key from before the upgrade entry, and followingKey the one after it.
 	lastLegacyKey, followingKey Key
+	// minLegacySeconds is the lowest stored expiry that AddKey has seen within a window of lastLegacyKey, and jumpSeconds the
+	// sum of the steps of over a second between those expiries. Each step may be a raise of the window, whose extension of the
+	// earlier keys was in the WAL. A busy log, whose keys need much memory, has no other steps.
+	minLegacySeconds, jumpSeconds uint32
 }
 
 // AddKey takes the stored keys, newest first, for as long as it returns true. keyWindow is that of NewSalvagedState.
@@ -36,12 +36,25 @@ func (r *StoredRecords) AddKey(key Key, keyWindow time.Duration) (needsEarlierKe
 	if r.LastKey == (Key{}) {
 		r.LastKey = key
 	}
-	if !key.HasCreationTime {
-		r.lastLegacyKey = key
+	if key.HasCreationTime {
+		r.followingKey = key
+		return time.Duration(key.TimeSeconds)*time.Second > r.LogTime-keyWindow
+	}
+	if r.lastLegacyKey == (Key{}) {
+		r.lastLegacyKey, r.minLegacySeconds = key, key.TimeSeconds
+	}
+	if key.TimeSeconds <= r.computeExpiredSeconds(keyWindow) {
 		return false
 	}
-	r.followingKey = key
-	return time.Duration(key.TimeSeconds)*time.Second > r.LogTime-keyWindow
+	r.jumpSeconds += subtractSaturating(r.minLegacySeconds, key.TimeSeconds+1)
+	r.minLegacySeconds = min(r.minLegacySeconds, key.TimeSeconds)
+	return true
+}
+
+// computeExpiredSeconds returns a key time that had passed at the creation of lastLegacyKey, provided that its window was
+// at most keyWindow.
+func (r *StoredRecords) computeExpiredSeconds(keyWindow time.Duration) uint32 {
+	return subtractSaturating(r.lastLegacyKey.TimeSeconds, roundUpToSeconds(min(keyWindow, MaxDuration))+1)
 }
 
 // NewSalvagedState returns a state at index that continues after records, with keys that live for keyWindow. index must
@@ -53,12 +66,10 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 		producers: producerTable{evictedIndex: index},
 	}}
 	producers := &state.producers.recordProducers
-	if records.MayHaveRecordProducers {
-		// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
-		lastTime := time.Duration(records.Timestamp)
-		producers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
-		producers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
-	}
+	// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
+	lastTime := time.Duration(records.Timestamp)
+	producers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
+	producers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
 	earlier := &logState{}
 	if records.Earlier != nil {
 		earlier = &records.Earlier.logState
@@ -101,8 +112,9 @@ func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logSta
 	}
 	s.minKeySeconds = math.MinInt64
 	s.legacyKeys = legacyKeyConversion{
-		expiredSeconds: uint32(earlier.getKeyTime() / time.Second),
-		shiftSeconds:   creationSeconds - int64(records.lastLegacyKey.TimeSeconds), maxSeconds: creationSeconds,
+		expiredSeconds: max(uint32(earlier.getKeyTime()/time.Second), records.computeExpiredSeconds(keyWindow)),
+		shiftSeconds:   creationSeconds - int64(records.lastLegacyKey.TimeSeconds) + int64(records.jumpSeconds),
+		maxSeconds:     creationSeconds,
 	}
 }
 
@@ -117,8 +129,12 @@ func (s *logState) salvageLegacyKeyTime(records *StoredRecords, earlier *logStat
 		keyTime = min(keyTime, earlier.getDelayedTime())
 		pauseTime = min(earlier.getKeyTime(), time.Duration(expiry)*time.Second)
 	}
+	if records.jumpSeconds > 0 {
+		pauseTime = max(pauseTime, keyTime)
+		keyTime -= time.Duration(records.jumpSeconds) * time.Second
+	}
 	s.logTime, s.lastKeyExpiry = max(keyTime, pauseTime), expiry
-	if records.MayHaveKeyExtension && expiry > 0 && keyTime < s.logTime {
+	if expiry > 0 && keyTime < s.logTime {
 		// An earlier key time would be negative or revive expired keys, so it pauses instead.
 		s.keyExtension = keyExtension{pauseTime: pauseTime, delaySeconds: roundUpToSeconds(s.logTime - keyTime)}
 		s.lastKeyExpiry = s.convertToLogSeconds(expiry)

@@ -46,7 +46,7 @@ func (e *Engine) salvageState(source *store.Store, replayed *appliedState, index
 	records := sequencer.StoredRecords{
 		FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
 		FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
-		MayHaveRecordProducers: true, MayHaveKeyExtension: true, Earlier: replayed.sequencer,
+		Earlier: replayed.sequencer,
 	}
 	if end.HasProgress {
 		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
