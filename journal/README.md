@@ -7,6 +7,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 - [The Raft core](raft-core.md)
 - [Sequencer](sequencer.md)
+- [Settings, seals and the upgrade as entries of the log](replicated-settings.md)
 - [Votes after a restart](votes-after-restart.md)
 - [The model of the voting rule](voting-model.md)
 - [Replicas that vote without their history: the rules and their model](tail-model.md)
@@ -216,8 +217,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [foreign-frames: a recovery presented foreign frames as records of the log](bug-foreign-frames-inflated-end.md)
 - [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
 - [frames-1: another log's first block is served, and never repaired (open)](bug-frames-1-foreign-first-block.md)
-- [frames-2: a recovery without the WAL forgets keys that a raised window has extended (partly open)](bug-frames-2-recovered-key-window.md)
-- [frames-3: naming the unchanged idempotency window refuses keyed appends (partly open)](bug-frames-3-unchanged-window.md)
+- [frames-2: a recovery without the WAL forgets keys that a raised window has extended](bug-frames-2-recovered-key-window.md)
+- [frames-3: naming the unchanged idempotency window refuses keyed appends](bug-frames-3-unchanged-window.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
@@ -379,7 +380,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-6: on Btrfs, a full disk ends every node (partly open)](bug-storage-6-copy-on-write.md)
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
-- [storage-9: a lowered retention is exceeded several times over (partly open)](bug-storage-9-lowered-retention.md)
+- [storage-9: a lowered retention is exceeded several times over](bug-storage-9-lowered-retention.md)
 - [KafkaJS stopped at a node that could not check its token](bug-subscribers-1-unchecked-token.md)
 - [subscribers-2: one cut link stops the calls that a node forwards over it](bug-subscribers-2-cut-link.md)
 - [subscribers-3: a librdkafka member with `read_uncommitted` abandons its partitions](bug-subscribers-3-read-uncommitted.md)

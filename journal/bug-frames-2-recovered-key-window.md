@@ -1,4 +1,6 @@
-# frames-2: a recovery without the WAL forgets keys that a raised window has extended (partly open)
+# frames-2: a recovery without the WAL forgets keys that a raised window has extended
+
+This describes v0.3.0. [Settings as entries](replicated-settings.md) replaced its fix, and closed what it left open.
 
 Found by the independent test of the storage fixes. A key was stored under a window of 5 s, the window was raised to an hour, and another
 key followed. After the loss of the only WAL and `log recover`, a repeat of the first key was stored again.

@@ -1,4 +1,6 @@
-# frames-3: naming the unchanged idempotency window refuses keyed appends (partly open)
+# frames-3: naming the unchanged idempotency window refuses keyed appends
+
+This describes v0.3.0. [Settings as entries](replicated-settings.md) replaced its fix, and closed what it left open.
 
 Found by the independent test of the storage fixes, as a regression of [4de1799](bug-records-2-raised-window.md). At two thirds of a log's
 key memory, an update that named its window of 40 s, or 41 s, made a quarter of the run's keyed appends get `BUSY`.

@@ -12,3 +12,15 @@
   node moves its deadline. With a send time the test holds, also in real time. By reading, a forwarder also took the timeout and
   the send time of its hop from two readings of the clock; it now takes one.
 - **Tests, expected to fail:** `TestDelayedPlainCursorUpdateHasNoEffect`, `TestPlainKeyedAppendIsNotStoredAfterAShortWindow`.
+
+## With settings as entries
+
+The reason was checked again against [that design](replicated-settings.md), and still holds for both cases. The entries decide how long a key lives, but
+not when a request was sent.
+
+- **Gone:** a leader that had missed a raise used the shorter window, and so widened this bug.
+- **A keyed append.** Creation times would let a log remember keys beyond their window. It would then acknowledge a permitted reuse without
+  storing it, so a duplicate would become a loss. Only a longer window helps.
+- **A cursor update** has no window. A late one and a rewind are the same bytes.
+- **Not built:** on a direct gRPC connection, a node could ping after each plain call and wait for the answer, which a cancellation would precede. That costs
+  each such call a round trip, grpc-go has no call for it, and it covers neither HTTP/1.1 nor a proxy that answers pings.

@@ -1,4 +1,6 @@
-# storage-9: a lowered retention is exceeded several times over (partly open)
+# storage-9: a lowered retention is exceeded several times over
+
+This describes v0.3.0. [Settings as entries](replicated-settings.md) replaced its fix, and closed what it left open.
 
 Found by the independent test of storage. A log of 50 MB kept up to 4 MB after its limit fell to 1 MB.
 

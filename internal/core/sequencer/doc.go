@@ -14,6 +14,11 @@
 // which stores it with the records and passes the stored keys to RestoreState. Retention never trims a
 // record whose key is still live.
 //
+// # The upgrade entry
+//
+// A log's first CommandBeginHistory gives it Settings, segments, and keys with a creation time. The entries before it must
+// have exactly the results and encoded states of v0.3.0. The files legacy_keys.go and legacy_marks.go exist only for those.
+//
 // # Log time
 //
 // A leader stamps each entry with its monotonic clock. Log time advances by the difference between
