@@ -86,7 +86,7 @@ func TestNextRecordsSkipToTheMinOffset(t *testing.T) {
 	l.restart()
 	l.requireAppend(Header{}, "b", OutcomeStored, 200)
 	l.restart()
-	require.Equal(t, []Gap{{0, 100}, {101, 200}}, l.state.Gaps())
+	require.Equal(t, Gaps{{0, 100}, {101, 200}}, l.state.Gaps())
 	require.Equal(t, OutcomeInvalid, l.commit(EncodeSetCursor("c", 102)).Outcome)
 	require.Equal(t, OutcomeExecuted, l.commit(EncodeSetCursor("c", 101)).Outcome)
 	l.commit(EncodeTrim(201))
