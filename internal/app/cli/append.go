@@ -38,7 +38,7 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&settings.idempotencyKey, "idempotency-key", "",
 		"append all of stdin atomically, and only once for this key")
 	expectedOffset := flags.Uint64("expected-offset", 0,
-		"fail unless the records get consecutive offsets from this one")
+		"fail unless the log ends at this offset, and no other record comes between the lines")
 	timeout := flags.Duration("timeout", 10*time.Second, "time limit of each append, retries included")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if flags.Changed("expected-offset") {
@@ -112,7 +112,7 @@ func (a *lineAppender) appendValues(ctx context.Context, values [][]byte) error 
 	}
 	a.lineNumber += len(values)
 	if a.batch.ExpectedOffset != nil {
-		*a.batch.ExpectedOffset += uint64(len(values))
+		*a.batch.ExpectedOffset = result.Offset + uint64(len(values))
 	}
 	return a.printOffsets(result.Offset, len(values))
 }

@@ -94,3 +94,16 @@ func TestBenchCommandPrintsMergeableJSON(t *testing.T) {
 		require.Positive(t, result[field], field)
 	}
 }
+
+func TestConditionalAppendContinuesAfterSkippedOffsets(t *testing.T) {
+	cluster := clienttest.Start(t, 1)
+	cluster.CreateLogs("a")
+	_, err := runAgainstCluster(t, cluster, "former\n", "append", "a")
+	require.NoError(t, err)
+	cluster.DeleteLog("a")
+	cluster.CreateLogs("a")
+	const lineCount = lineBatchRecords + 1
+	output, err := runAgainstCluster(t, cluster, strings.Repeat("x\n", lineCount), "append", "a", "--expected-offset", "0")
+	require.NoError(t, err)
+	require.Len(t, strings.Fields(output), lineCount)
+}
