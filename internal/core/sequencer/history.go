@@ -13,7 +13,8 @@ type historyState struct {
 	term uint64
 	// minOffset is the lowest offset that the next stored append can get.
 	minOffset uint64
-	// gaps are in offset order, and none ends below the log's first offset. An element never changes.
+	// gaps are in offset order, and an element never changes. A trim keeps them, because a cursor may be older. There is at
+	// most one for the log's creation, and one for each forced recovery.
 	gaps Gaps
 }
 
@@ -41,7 +42,7 @@ func (s *logState) HistoryNonce() uint64 { return s.history.nonce }
 // MinOffset returns the highest minOffset of any CommandBeginHistory. NextOffset follows it only with the next records.
 func (s *logState) MinOffset() uint64 { return s.history.minOffset }
 
-// Gaps returns the gaps before and between the retained records, in offset order. The caller may keep the slice, but not modify it.
+// Gaps returns the log's gaps in offset order. The caller may keep the slice, but not modify it.
 func (s *logState) Gaps() Gaps { return s.history.gaps }
 
 // beginHistory executes CommandBeginHistory. A leader whose sequencer lags may repeat it, which begins no further history.
@@ -88,10 +89,4 @@ func (s *logState) skipToMinOffset() {
 	}
 	s.history.gaps = append(slices.Clip(s.history.gaps), gap)
 	s.end.offset = gap.End
-}
-
-func (h *historyState) dropGapsBefore(firstOffset uint64) {
-	for len(h.gaps) > 0 && h.gaps[0].End < firstOffset {
-		h.gaps = h.gaps[1:]
-	}
 }

@@ -90,7 +90,7 @@ func TestNextRecordsSkipToTheMinOffset(t *testing.T) {
 	require.Equal(t, OutcomeInvalid, l.commit(EncodeSetCursor("c", 102)).Outcome)
 	require.Equal(t, OutcomeExecuted, l.commit(EncodeSetCursor("c", 101)).Outcome)
 	l.commit(EncodeTrim(201))
-	require.Empty(t, l.state.Gaps())
+	require.EqualValues(t, 2, l.state.Gaps().CountRecords(0, l.state.NextOffset()), "the lag of a cursor that retention has passed")
 }
 
 func TestSegmentIsSealedBySizeAndByRecordCount(t *testing.T) {

@@ -45,7 +45,6 @@ func (s *logState) executeTrim(payload *Payload, offset uint64) {
 		}
 		s.firstOffset, s.firstBytes = offset, totalBytes
 	}
-	s.history.dropGapsBefore(s.firstOffset)
 	s.sealTrimmedSegment()
 }
 

@@ -95,7 +95,6 @@ func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logSta
 	s.settings = Settings{KeyWindow: keyWindow}.ApplyDefaults()
 	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: records.Gaps.Merge(earlier.history.gaps)}
 	s.firstOffset = s.history.gaps.Skip(s.firstOffset)
-	s.history.dropGapsBefore(s.firstOffset)
 	if records.IsSegmentOpen {
 		s.segment = segmentState{firstOffset: records.NextOffset, sizeBytes: frameHeaderBytes, timestamp: records.Timestamp}
 	}

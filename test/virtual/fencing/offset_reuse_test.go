@@ -256,14 +256,20 @@ func TestRetentionPassesGaps(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createLogWithGaps()
 		endOffset := f.readPage(holder, 0).EndOffset
+		_, err := holder.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: "audit"})
+		require.NoError(t, err)
 		request := &weirv1.UpdateLogRequest{
 			Name: testLog, RetentionMs: new(uint64(1000)), IdempotencyWindowMs: new(uint64(1000)), Confirm: true,
 		}
-		_, err := holder.Admin.UpdateLog(t.Context(), request)
+		_, err = holder.Admin.UpdateLog(t.Context(), request)
 		require.NoError(t, err)
 		time.Sleep(5 * time.Minute)
 		_, err = holder.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog, From: new(uint64(0))})
 		require.Equal(t, endOffset, weirv1.ExtractError(err).GetFirstOffset(), "err=%v", err)
+		cursor, err := holder.Logs.GetCursor(t.Context(), &weirv1.GetCursorRequest{Log: testLog, Name: "audit"})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, cursor.Cursor.LagRecords)
+		require.EqualValues(t, 3, f.requireRefusal(holder, 4, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE).RecoveryOffset)
 
 		// A consumer at the end has missed nothing, although the next record is now the log's first.
 		f.appendValues(holder, testLog, "c")
