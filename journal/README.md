@@ -26,6 +26,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Reading evicted entries from the WAL](wal-reads.md)
 - [The log store: one chained stream, local indexes](store.md)
 - [Unreadable, torn and stale blocks in the store](store-damage.md)
+- [Damage above the store: salvage, archives and the conversion](foreign-content.md)
 - [How segments reach the disk](direct-segments.md)
 - [Importing without copies](direct-import.md)
 - [Writing each payload once](write-once.md)
@@ -158,7 +159,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
 - [callers-5: the second holder of an offset continues in a recreated log](bug-callers-5-shared-offset.md)
 - [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound`](bug-callers-6-false-not-found.md)
-- [checkpoints-1: a recovery chooses a store with another log's first block (open)](bug-checkpoints-1-foreign-survivor.md)
+- [checkpoints-1: a recovery chooses a store with another log's first block](bug-checkpoints-1-foreign-survivor.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
@@ -216,7 +217,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
 - [foreign-frames: a recovery presented foreign frames as records of the log](bug-foreign-frames-inflated-end.md)
 - [forgotten-dry-run: a recovery lost more than its dry run had shown](bug-forgotten-dry-run.md)
-- [frames-1: another log's first block is served, and never repaired (open)](bug-frames-1-foreign-first-block.md)
+- [frames-1: another log's first block is served, and never repaired](bug-frames-1-foreign-first-block.md)
 - [frames-2: a recovery without the WAL forgets keys that a raised window has extended](bug-frames-2-recovered-key-window.md)
 - [frames-3: naming the unchanged idempotency window refuses keyed appends](bug-frames-3-unchanged-window.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
@@ -345,7 +346,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [masked-mutation: the seeds missed a mutation that a second check hid (fixed)](bug-masked-mutation.md)
 - [monitor-1: a shrink beside a slow node gave one zone the majority (fixed)](bug-monitor-1-shrink-lost-a-zone.md)
 - [monitor-2: `weir log recover` forced the recovery of a log that committed (fixed)](bug-monitor-2-needless-recovery.md)
-- [remnant-1: a recovery served a foreign start of several blocks (partly open)](bug-remnant-1-foreign-start.md)
+- [remnant-1: a recovery served a foreign start of several blocks](bug-remnant-1-foreign-start.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [retries-1: a leader that had just started stored a delayed keyed append again](bug-retries-1-send-time-before-start.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
@@ -369,7 +370,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [slow-deletion: a deletion timed out beside a hung disk](bug-slow-deletion-beside-a-hung-disk.md)
 - [snapshot-commits: a snapshot delayed a busy disk's commits by up to twice their target](bug-snapshot-commits.md)
 - [space-1: damage in expired records blocks the move of a sole replica](bug-space-1-expired-damage-of-a-sole-replica.md)
-- [space-2: intact records after unrepaired damage are unreadable (partly open)](bug-space-2-records-behind-damage.md)
+- [space-2: intact records after unrepaired damage are unreadable](bug-space-2-records-behind-damage.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
 - [static-member: the only static librdkafka member is fenced](bug-static-member-fenced.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
@@ -412,7 +413,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [upgrades-5: `weir node decommission` succeeded while the node had a log's only copy](bug-upgrades-5-early-decommissioning.md)
 - [upgrades-6: a restored node archives an intact log whose replica has left and returned](bug-upgrades-6-needless-archive.md)
 - [upgrades-7: `weir node drain` printed "leads no logs" for a node that led one](bug-upgrades-7-early-drain.md)
-- [vault-1: a recovery passed over the longest history if it ended in another log's block (partly open)](bug-vault-1-foreign-last-block.md)
+- [vault-1: a recovery passed over the longest history if it ended in another log's block](bug-vault-1-foreign-last-block.md)
 - [vault-2: `weir archive export --data-dir` failed on a read-only mount (fixed)](bug-vault-2-read-only-export.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
 - [A new log with a live majority answered `busy`](bug-weakened-tests-new-log-busy.md)

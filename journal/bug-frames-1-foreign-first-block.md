@@ -1,4 +1,6 @@
-# frames-1: another log's first block is served, and never repaired (open)
+# frames-1: another log's first block is served, and never repaired
+
+The [masked format](foreign-content.md) has since removed the cause. This file describes the heuristics before it.
 
 Found by the independent test of the storage fixes. The first 4 KiB of a log held those of another log, as after a misdirected write.
 Reads returned the other log's records, and two intact replicas repaired nothing. The bug is fixed except for stores with neither a stored hash nor a peer.

@@ -1,4 +1,6 @@
-# remnant-1: a recovery served a foreign start of several blocks (partly open)
+# remnant-1: a recovery served a foreign start of several blocks
+
+The [masked format](foreign-content.md) has since removed the cause. This file describes the heuristics before it.
 
 - **Found by** the independent test of the fix of [vault-1](bug-vault-1-foreign-last-block.md), which brought it back, in 3 of 3 runs on real processes. v0.2.0 has it too.
   The only store with frames had no WAL, and began with 8 KiB of an older log that held more records than the whole log. `weir log recover` served those 150 records.

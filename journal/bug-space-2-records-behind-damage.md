@@ -1,4 +1,6 @@
-# space-2: intact records after unrepaired damage are unreadable (partly open)
+# space-2: intact records after unrepaired damage are unreadable
+
+The [masked format](foreign-content.md) has since removed the cause. This file describes the heuristics before it.
 
 The tester of trims saw 1 to 3 intact records that were neither readable nor archived after `log recover --from` had accepted damage in an
 earlier segment.

@@ -1,4 +1,6 @@
-# vault-1: a recovery passed over the longest history if it ended in another log's block (partly open)
+# vault-1: a recovery passed over the longest history if it ended in another log's block
+
+The [masked format](foreign-content.md) has since removed the cause. This file describes the heuristics before it.
 
 - **Found by** the independent test of the fix of [checkpoints-1](bug-checkpoints-1-foreign-survivor.md), which caused it, in 2 of 2 runs on real processes. A node without a WAL
   had 1,000 records, and its last block was a newer one of a shorter log. `weir log recover` chose a replica with 100 records, and moved 996 intact ones to an archive.

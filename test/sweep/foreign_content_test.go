@@ -203,7 +203,7 @@ func TestForeignContent(t *testing.T) {
 				for _, kind := range slices.Sorted(maps.Keys(foreignContents)) {
 					for blockIndex := range blockCount {
 						caseIndex++
-						if caseIndex%*stride != 0 {
+						if caseIndex%getSampleStride() != 0 {
 							continue
 						}
 						name := fmt.Sprintf("converted=%t/wal=%t/%s/%s/%d", isConverted, hasWAL, outcome, kind, blockIndex)

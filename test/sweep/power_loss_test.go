@@ -231,8 +231,8 @@ func (s *scenario) cyclePower(first *virtual.Node, isTotal bool) {
 	}
 }
 
-// getWriteStride keeps a few cases of each operation in a sample.
-func getWriteStride() int { return min(*stride, 53) }
+// getSampleStride keeps a few cases of each operation in a sample.
+func getSampleStride() int { return min(*stride, 53) }
 
 func TestPowerLossBeforeEveryWrite(t *testing.T) {
 	t.Parallel()
@@ -241,7 +241,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 			t.Run(operation.name+"/"+loss.name, func(t *testing.T) {
 				t.Parallel()
 				// A sample begins at another write for each kind of power loss.
-				sweepWrites(t, operation, loss, 1+17*lossIndex%getWriteStride())
+				sweepWrites(t, operation, loss, 1+17*lossIndex%getSampleStride())
 			})
 		}
 	}
@@ -250,13 +250,13 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 // sweepWrites ends after the first case in which the operation is complete before the power loss.
 func sweepWrites(t *testing.T, operation operation, loss powerLoss, firstWriteNumber int) {
 	isPastLastWrite := false
-	for writeNumber := firstWriteNumber; writeNumber <= maxWriteNumber; writeNumber += getWriteStride() {
+	for writeNumber := firstWriteNumber; writeNumber <= maxWriteNumber; writeNumber += getSampleStride() {
 		isPassed := t.Run(fmt.Sprint(writeNumber), func(t *testing.T) {
 			options := virtual.Options{NodeCount: operation.nodeCount, Seed: uint64(writeNumber)}
 			runScenario(t, options, func(s *scenario) {
 				isPastLastWrite = !s.runWithPowerLoss(loss, writeNumber, operation.prepare(s))
 				require.False(s.t, isPastLastWrite && writeNumber == 1, "the operation wrote nothing")
-				require.True(s.t, isPastLastWrite || writeNumber+getWriteStride() <= maxWriteNumber, "too many writes")
+				require.True(s.t, isPastLastWrite || writeNumber+getSampleStride() <= maxWriteNumber, "too many writes")
 				s.requireRecovery()
 			})
 		})
