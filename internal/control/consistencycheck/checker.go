@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -139,7 +140,7 @@ func decodeDigests(messages []*clusterv1.ReplicaDigest) []node.ReplicaDigest {
 			Digest: engine.Digest{
 				AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash,
 				StateHash: message.StateHash,
-				Sample:    engine.StateSample{Index: message.SampleIndex, Hash: message.SampleHash},
+				Sample:    apply.StateSample{Index: message.SampleIndex, Hash: message.SampleHash},
 			},
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
@@ -297,9 +298,9 @@ func FuzzDecodeAppliedState(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(saved.Sequencer, saved.Store)
 	f.Fuzz(func(t *testing.T, sequencerState, storeState []byte) {
-		state, err := decodeAppliedState(checkpoint.Checkpoint{Sequencer: sequencerState, Store: storeState})
+		state, err := apply.DecodeState(checkpoint.Checkpoint{Sequencer: sequencerState, Store: storeState})
 		if err == nil && len(storeState) > 0 {
-			require.Equal(t, storeState, state.createCheckpoint().Store)
+			require.Equal(t, storeState, state.CreateCheckpoint().Store)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
@@ -260,20 +261,20 @@ func (j *checkpointJob) captureState() bool {
 		return false
 	}
 	j.primary = log.primary
-	j.index = log.state.index
-	j.start = log.state.extent.Start
+	j.index = log.state.Index
+	j.start = log.state.Extent.Start
 	// A scrub can advance the start without an entry.
 	if j.index > j.durableIndex || j.start.Byte > j.primary.Extent().Start.Byte {
-		j.checkpoint = new(log.state.createCheckpoint())
-		j.end = log.state.extent.End
-		j.isKeyFileObsolete = j.primary.Directory().HasKeyFile(log.id) && !log.state.needsKeyFile()
+		j.checkpoint = new(log.state.CreateCheckpoint())
+		j.end = log.state.Extent.End
+		j.isKeyFileObsolete = j.primary.Directory().HasKeyFile(log.id) && !log.state.NeedsKeyFile()
 	}
 	return true
 }
 
 func (c *checkpointer) addStores(j *checkpointJob, batch *store.SyncBatch) error {
 	if j.checkpoint != nil {
-		if err := attachLocalState(j.checkpoint, j.primary, store.Extent{Start: j.start, End: j.end}); err != nil {
+		if err := apply.AttachLocalState(j.checkpoint, j.primary, store.Extent{Start: j.start, End: j.end}); err != nil {
 			return err
 		}
 	}
@@ -345,9 +346,8 @@ func (c *checkpointer) commitCheckpoints(jobs []*checkpointJob) error {
 }
 
 // rewriteCheckpoint durably replaces the checkpoint from which state was decoded, and returns the new one.
-func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, state *appliedState) (checkpoint.Checkpoint, error) {
-	saved := state.createCheckpoint()
-	saved.Store = appendLocalState(saved.Store, state.firstFrameHash, state.lastBlock)
+func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, state *apply.State) (checkpoint.Checkpoint, error) {
+	saved := state.RecreateLocalCheckpoint()
 	batch := wal.NewBatch()
 	batch.AddCheckpoint(id, replicaID, saved.Index, checkpoint.Append(nil, &saved))
 	return saved, t.options.WAL.Write(batch)

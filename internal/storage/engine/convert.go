@@ -44,7 +44,7 @@ func (e *Engine) ConvertSegments(ctx context.Context, id ids.LogID, onConverted 
 		return nil
 	}
 	durable, err := e.loadDurableState(id)
-	if err != nil || !durable.sequencer.IsUpgraded() {
+	if err != nil || !durable.Sequencer.IsUpgraded() {
 		return err
 	}
 	var damageErr error

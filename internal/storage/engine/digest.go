@@ -2,33 +2,15 @@ package engine
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
-
-const (
-	// stateSampleInterval selects the entries after which every replica hashes its state: those with which log time
-	// passes a multiple of it. The replicas of a busy log are never compared at one applied index, but share these.
-	// It is part of the protocol between nodes.
-	stateSampleInterval = 10 * time.Second
-	stateSampleCount    = 3
-)
-
-// StateSample is the hash of a replica's state after the entry at Index. The zero value is no sample.
-type StateSample struct{ Index, Hash uint64 }
-
-// stateSamples holds the newest samples without a gap, newest first.
-type stateSamples [stateSampleCount]StateSample
 
 // Digest identifies what a replica has applied.
 type Digest struct {
@@ -39,35 +21,7 @@ type Digest struct {
 	// StateHash covers all other replicated state at AppliedIndex. It is 0 if that is unknown.
 	StateHash uint64
 	// Sample is the newest one since the replica was opened or installed a snapshot.
-	Sample StateSample
-}
-
-// computeHash hashes the term, the configuration, and the sequencer's cursors, producers, retention and log time. It
-// returns 0 for an added replica that has not applied a configuration yet.
-func (s *appliedState) computeHash() uint64 {
-	if len(s.configuration.Voters) == 0 {
-		return 0
-	}
-	data := binary.LittleEndian.AppendUint64(nil, s.term)
-	data = raft.AppendConfiguration(data, s.configuration)
-	return xxh3.Hash(s.sequencer.Encode(data))
-}
-
-func areHashesInConflict(a, b uint64) bool { return a != b && a != 0 && b != 0 }
-
-func (s *stateSamples) addSample(sample StateSample) {
-	copy(s[1:], s[:])
-	s[0] = sample
-}
-
-// contradictsSample reports whether other, whose index the replica has applied, is of another history.
-func (s *stateSamples) contradictsSample(other StateSample) bool {
-	for _, sample := range s {
-		if sample.Index != 0 && sample.Index <= other.Index {
-			return sample.Index != other.Index || areHashesInConflict(sample.Hash, other.Hash)
-		}
-	}
-	return false
+	Sample apply.StateSample
 }
 
 // computeStateHash returns the hash of the state at index, or 0 if apply has passed index or may be waiting for the disk.
@@ -76,11 +30,11 @@ func (l *appliedLog) computeStateHash(index uint64) uint64 {
 		return 0
 	}
 	defer l.stateMutex.Unlock()
-	if l.state.index != index {
+	if l.state.Index != index {
 		return 0
 	}
 	if l.lastStateHash.Index != index {
-		l.lastStateHash = StateSample{Index: index, Hash: l.state.computeHash()}
+		l.lastStateHash = apply.StateSample{Index: index, Hash: l.state.ComputeHash()}
 	}
 	return l.lastStateHash.Hash
 }
@@ -114,8 +68,8 @@ func (e *Engine) CheckDigest(ctx context.Context, id ids.LogID, other Digest) er
 		if local.AppliedIndex == other.AppliedIndex {
 			local.StateHash = log.computeStateHash(local.AppliedIndex)
 		}
-		if areHashesInConflict(local.StateHash, other.StateHash) ||
-			(other.Sample.Index <= local.AppliedIndex && v.samples.contradictsSample(other.Sample)) {
+		if apply.AreHashesInConflict(local.StateHash, other.StateHash) ||
+			(other.Sample.Index <= local.AppliedIndex && v.samples.ContradictsSample(other.Sample)) {
 			return fmt.Errorf("%w: the state %+v contradicts %+v", store.ErrDiverged, local, other)
 		}
 		if err := v.checkRecords(ctx, other); err != nil {

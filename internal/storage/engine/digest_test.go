@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -66,9 +67,9 @@ func TestDigestCoversTheConfiguration(t *testing.T) {
 }
 
 func TestSampleAtAnotherIndexIsOfAnotherHistory(t *testing.T) {
-	samples := stateSamples{{Index: 20, Hash: 1}, {Index: 10, Hash: 1}}
+	samples := apply.StateSamples{{Index: 20, Hash: 1}, {Index: 10, Hash: 1}}
 	for index, expected := range map[uint64]bool{0: false, 9: false, 10: false, 11: true, 20: false, 21: true} {
-		require.Equal(t, expected, samples.contradictsSample(StateSample{Index: index, Hash: 1}), "index=%d", index)
+		require.Equal(t, expected, samples.ContradictsSample(apply.StateSample{Index: index, Hash: 1}), "index=%d", index)
 	}
 }
 

@@ -18,7 +18,6 @@
 //   - A checkpoint holds the index, term, configuration, sequencer state and stream extent of one applied
 //     index, and reaches the WAL only after that extent is durable.
 //   - Files are removed only after a durable WAL record has stopped referring to them.
-//   - The frames of an entry follow from the applied state alone, so headers and seals are equal on all replicas.
 //   - A segment is converted only after a durable checkpoint has the log's upgrade entry.
 //   - Only a committed trim moves a log's first offset. The absence of local records never does.
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.

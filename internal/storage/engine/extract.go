@@ -9,6 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
@@ -27,16 +28,16 @@ func (e *Engine) FindReplayedOffset(id ids.LogID) (uint64, error) {
 	if errors.Is(err, ErrUnknownLog) {
 		return e.replayClosedLog(id)
 	}
-	return state.extent.End.Offset, err
+	return state.Extent.End.Offset, err
 }
 
 // replayOpenLog returns the state of log id after all its durable entries.
-func (e *Engine) replayOpenLog(id ids.LogID) (state appliedState, err error) {
+func (e *Engine) replayOpenLog(id ids.LogID) (state apply.State, err error) {
 	saved, _, err := e.Snapshot(id)
 	if err != nil {
 		return state, err
 	}
-	state, err = decodeAppliedState(saved)
+	state, err = apply.DecodeState(saved)
 	if err != nil {
 		return state, err
 	}
@@ -51,13 +52,13 @@ func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.generation}, state.extent, state.firstFrameHash)
+	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.Generation}, state.Extent, state.FirstFrameHash)
 	if err != nil {
 		return 0, err
 	}
 	defer primary.Close()
 	err = e.replayEntries(id, &state, e.loadReadableKeys(&state, primary), nil)
-	return state.extent.End.Offset, err
+	return state.Extent.End.Offset, err
 }
 
 // ExtractRecords closes log id, whose replica has stopped, and writes the records of its WAL entries, committed or
@@ -77,9 +78,9 @@ func (e *Engine) ExtractRecords(
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	checkpointOffset := state.extent.End.Offset
+	checkpointOffset := state.Extent.End.Offset
 	name := store.Name{Log: id, Generation: replayedGeneration}
-	replayed, err := destination.Open(name, store.Extent{Start: state.extent.End, End: state.extent.End})
+	replayed, err := destination.Open(name, store.Extent{Start: state.Extent.End, End: state.Extent.End})
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -90,10 +91,10 @@ func (e *Engine) ExtractRecords(
 	extents[replayedGeneration] = replayed.Extent()
 	// A power loss leaves runs whose records the WAL has too.
 	maps.DeleteFunc(runs, func(_ uint64, run store.Run) bool {
-		return run.Start.Offset >= checkpointOffset && run.End.Offset <= state.extent.End.Offset
+		return run.Start.Offset >= checkpointOffset && run.End.Offset <= state.Extent.End.Offset
 	})
 	maps.Copy(extents, runs.Extents())
-	return extents, state.sequencer.Cursors(), gaps.Merge(state.sequencer.Gaps()), errors.Join(runs.CopyTo(destination), replayed.Sync())
+	return extents, state.Sequencer.Cursors(), gaps.Merge(state.Sequencer.Gaps()), errors.Join(runs.CopyTo(destination), replayed.Sync())
 }
 
 // ListClosedLogs returns the logs that have files and are not open.
@@ -123,22 +124,22 @@ func (e *Engine) closeLog(id ids.LogID) error {
 	return nil
 }
 
-func (t *logTable) loadDurableState(id ids.LogID) (appliedState, error) {
+func (t *logTable) loadDurableState(id ids.LogID) (apply.State, error) {
 	var saved checkpoint.Checkpoint
 	encoded, err := t.options.WAL.ReadCheckpoint(id)
 	if err == nil && encoded != nil {
 		saved, err = checkpoint.Decode(encoded)
 	}
 	if err != nil {
-		return appliedState{}, err
+		return apply.State{}, err
 	}
-	return decodeAppliedState(saved)
+	return apply.DecodeState(saved)
 }
 
 // syncClosedStores makes the stores of log id durable. It returns their extents by generation, the keys of state, and the
 // runs that those extents leave out.
 func (e *Engine) syncClosedStores(
-	id ids.LogID, state *appliedState, gaps *sequencer.Gaps,
+	id ids.LogID, state *apply.State, gaps *sequencer.Gaps,
 ) (map[uint64]store.Extent, []sequencer.Key, Runs, error) {
 	extents := map[uint64]store.Extent{}
 	var keys []sequencer.Key
@@ -148,8 +149,8 @@ func (e *Engine) syncClosedStores(
 		extents[generation] = store.Extent{Start: start, End: start}
 		var opened *store.Store
 		var err error
-		extent := state.extent
-		if !state.coversStore(name) {
+		extent := state.Extent
+		if !state.CoversStore(name) {
 			extent, err = e.directory.FindSealedExtent(name)
 		}
 		if extent.End.Byte > start.Byte {
@@ -163,11 +164,11 @@ func (e *Engine) syncClosedStores(
 		} else if err != nil {
 			return nil, nil, nil, err
 		}
-		if state.coversStore(name) {
+		if state.CoversStore(name) {
 			keys = e.loadReadableKeys(state, opened)
 		}
 		extents[generation] = opened.Extent()
-		storedGaps, _ := findStoredGaps(opened) // They serve only to count the records.
+		storedGaps, _ := apply.FindStoredGaps(opened) // They serve only to count the records.
 		*gaps = gaps.Merge(storedGaps)
 		err = e.syncStore(opened)
 		if err == nil {
@@ -182,8 +183,8 @@ func (e *Engine) syncClosedStores(
 }
 
 // loadReadableKeys leaves out the keys that cannot be read. A replay then keeps their repeated appends too.
-func (e *Engine) loadReadableKeys(state *appliedState, source *store.Store) []sequencer.Key {
-	keys, err := state.dropUnreadableKeys(source)
+func (e *Engine) loadReadableKeys(state *apply.State, source *store.Store) []sequencer.Key {
+	keys, err := state.DropUnreadableKeys(source)
 	if err != nil {
 		e.options.Logger.Warn("replaying a log without its idempotency keys", "log", source.Name().Log, "error", err)
 	}
@@ -193,26 +194,26 @@ func (e *Engine) loadReadableKeys(state *appliedState, source *store.Store) []se
 // replayEntries advances state over every later entry of log id in the WAL. Their records go to destination, unless it
 // is nil.
 func (e *Engine) replayEntries(
-	id ids.LogID, state *appliedState, keys []sequencer.Key, destination *store.Store,
+	id ids.LogID, state *apply.State, keys []sequencer.Key, destination *store.Store,
 ) error {
-	sequenced, err := sequencer.RestoreState(state.createCheckpoint().Sequencer, keys)
+	sequenced, err := sequencer.RestoreState(state.CreateCheckpoint().Sequencer, keys)
 	if err != nil {
 		return err
 	}
 	for {
-		entries, err := e.options.WAL.ReadEntries(id, state.index+1, math.MaxUint64, replayChunkBytes)
+		entries, err := e.options.WAL.ReadEntries(id, state.Index+1, math.MaxUint64, replayChunkBytes)
 		if errors.Is(err, wal.ErrUnavailable) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		chunk := store.Chunk{Start: state.extent.End}
+		chunk := store.Chunk{Start: state.Extent.End}
 		for _, entry := range entries {
 			replayed := checkpoint.CommittedEntry{Entry: entry}
 			if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
 				replayed.Result = sequenced.Sequence(entry.Index, entry.Term, entry.Data)
 			}
-			chunk.Frames = state.applyEntry(chunk.Frames, id, &replayed, entry.Data)
+			chunk.Frames = state.ApplyEntry(chunk.Frames, id, &replayed, entry.Data)
 		}
 		if destination == nil {
 			continue

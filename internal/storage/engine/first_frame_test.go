@@ -130,7 +130,7 @@ func startReplicaWithoutAStoredHash(t *testing.T, h *history) *singleSegmentRepl
 	r.waitForTrim()
 	state, err := r.loadDurableState(testLog)
 	require.NoError(t, err)
-	state.firstFrameHash = 0
+	state.FirstFrameHash = 0
 	_, err = r.rewriteCheckpoint(testLog, testReplica, &state)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, r.startEngine(t)[0], "store state version")

@@ -4,6 +4,7 @@ package engine
 
 import (
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -56,35 +57,35 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 	}
 	primary := log.view.Load().store
 	// The later entries are sequenced again after a restart, which needs the keys that were live at the checkpoint.
-	keys, err := durable.loadKeys(primary)
+	keys, err := durable.LoadKeys(primary)
 	if err != nil {
 		c.logRemovalError(log, err)
 		return nil
 	}
-	firstKeyOffset := durable.extent.End.Offset
+	firstKeyOffset := durable.Extent.End.Offset
 	if len(keys) > 0 {
 		firstKeyOffset = keys[0].Offset
 	}
-	firstOffset := min(trim.firstOffset, durable.extent.End.Offset)
+	firstOffset := min(trim.firstOffset, durable.Extent.End.Offset)
 	if !trim.isSourceTrim {
 		firstOffset = min(firstOffset, firstKeyOffset)
 	}
-	start := planTrim(primary, firstOffset, durable.extent.End)
-	if start.Byte > durable.extent.Start.Byte && start.Offset > firstKeyOffset {
-		if err := c.directory.WriteKeyFile(log.id, durable.encodeKeyFile(keys, start.Offset)); err != nil {
+	start := apply.PlanTrim(primary, firstOffset, durable.Extent.End)
+	if start.Byte > durable.Extent.Start.Byte && start.Offset > firstKeyOffset {
+		if err := c.directory.WriteKeyFile(log.id, durable.EncodeKeyFile(keys, start.Offset)); err != nil {
 			if !isOutOfResources(err) {
 				c.logRemovalError(log, err)
 			}
 			// The segments before the first key may free the space for the next attempt.
 			c.updateLog(log.id, (*appliedLog).resetStalledTrim)
-			start = planTrim(primary, firstKeyOffset, durable.extent.End)
+			start = apply.PlanTrim(primary, firstKeyOffset, durable.Extent.End)
 		}
 	}
-	if start.Byte <= durable.extent.Start.Byte {
+	if start.Byte <= durable.Extent.Start.Byte {
 		return nil
 	}
-	durable.extent.Start, durable.trimmedOffset = start, start.Offset
-	durable.advanceFirstKeyOffset(firstKeyOffset)
+	durable.Extent.Start, durable.TrimmedOffset = start, start.Offset
+	durable.AdvanceFirstKeyOffset(firstKeyOffset)
 	if err := c.directory.Sync(); err != nil {
 		return err
 	}
@@ -105,9 +106,9 @@ func (l *appliedLog) publishStart(start store.Position, firstKeyOffset uint64) b
 	if l.isAhead {
 		return false
 	}
-	l.state.advanceStart(start)
-	l.state.trimmedOffset = max(l.state.trimmedOffset, start.Offset)
-	l.state.advanceFirstKeyOffset(firstKeyOffset)
+	l.state.AdvanceStart(start)
+	l.state.TrimmedOffset = max(l.state.TrimmedOffset, start.Offset)
+	l.state.AdvanceFirstKeyOffset(firstKeyOffset)
 	l.publishView(l.primary, &l.state)
 	return true
 }

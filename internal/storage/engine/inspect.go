@@ -8,19 +8,16 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // findClosedExtent returns the extent with which to open the store called name, given the durable state of its log.
-func (e *Engine) findClosedExtent(name store.Name, state *appliedState) (store.Extent, error) {
-	if state.coversStore(name) {
-		return state.extent, nil
+func (e *Engine) findClosedExtent(name store.Name, state *apply.State) (store.Extent, error) {
+	if state.CoversStore(name) {
+		return state.Extent, nil
 	}
 	return e.directory.FindExtent(name)
-}
-
-func (s *appliedState) coversStore(name store.Name) bool {
-	return name.Generation == s.generation && s.extent.End.Byte > 0
 }
 
 // inspectStores calls visit with a view of all frames of each closed store of log id.
@@ -36,14 +33,14 @@ func (e *Engine) inspectStores(id ids.LogID, visit func(*view) error) error {
 			return err
 		}
 		var firstFrameHash uint64
-		if state.coversStore(name) {
-			firstFrameHash = state.firstFrameHash
+		if state.CoversStore(name) {
+			firstFrameHash = state.FirstFrameHash
 		}
 		inspected, err := e.directory.Inspect(name, extent, firstFrameHash)
 		if err != nil {
 			return err
 		}
-		err = visit(&view{store: inspected, firstOffset: state.sequencer.FirstOffset(), extent: inspected.Extent()})
+		err = visit(&view{store: inspected, firstOffset: state.Sequencer.FirstOffset(), extent: inspected.Extent()})
 		inspected.Close()
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
@@ -22,7 +23,7 @@ type view struct {
 	firstOffset uint64
 	extent      store.Extent
 	recordsHash uint64
-	samples     stateSamples
+	samples     apply.StateSamples
 	// isUpgraded means that the log has applied its upgrade entry.
 	isUpgraded bool
 }
@@ -53,12 +54,12 @@ type appliedLog struct {
 
 	// stateMutex is held while a slice is applied and written, and guards the next four fields.
 	stateMutex iolock.Mutex
-	state      appliedState
+	state      apply.State
 	primary    *store.Store
 	// isAhead means that state covers entries whose write was abandoned, so it must not be captured.
 	isAhead bool
 	// lastStateHash caches the result of computeStateHash.
-	lastStateHash StateSample
+	lastStateHash apply.StateSample
 
 	// logTable.mutex guards the rest.
 	isOpen, isDeleted bool
@@ -88,10 +89,10 @@ type appliedLog struct {
 	installResult *bool
 }
 
-func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
+func (l *appliedLog) publishView(source *store.Store, state *apply.State) {
 	l.view.Store(&view{
-		store: source, index: state.index, term: state.term, firstOffset: state.getFirstOffset(),
-		extent: state.extent, recordsHash: state.recordsHash, samples: state.samples, isUpgraded: state.sequencer.IsUpgraded(),
+		store: source, index: state.Index, term: state.Term, firstOffset: state.GetFirstOffset(),
+		extent: state.Extent, recordsHash: state.RecordsHash, samples: state.Samples, isUpgraded: state.Sequencer.IsUpgraded(),
 	})
 }
 
@@ -169,29 +170,29 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	defer log.importMutex.Unlock()
 
 	state := &log.state
-	*state, err = decodeAppliedState(checkpoint)
+	*state, err = apply.DecodeState(checkpoint)
 	if err != nil {
 		return nil, err
 	}
 	starts := e.directory.ListStores(log.id)
 	if len(checkpoint.Store) == 0 {
-		state.generation = chooseFirstGeneration(starts)
+		state.Generation = chooseFirstGeneration(starts)
 	}
-	name := store.Name{Log: log.id, Generation: state.generation}
-	log.primary, err = e.directory.OpenCheckpoint(name, state.extent, state.lastBlock, state.firstFrameHash)
-	state.lastBlock = nil
+	name := store.Name{Log: log.id, Generation: state.Generation}
+	log.primary, err = e.directory.OpenCheckpoint(name, state.Extent, state.LastBlock, state.FirstFrameHash)
+	state.LastBlock = nil
 	if err != nil {
 		return nil, err
 	}
-	delete(starts, state.generation)
+	delete(starts, state.Generation)
 	if err := e.openStagedStore(log, starts); err != nil {
 		return nil, err
 	}
-	if !state.needsKeyFile() {
+	if !state.NeedsKeyFile() {
 		e.logRemovalError(log, e.directory.RemoveKeyFile(log.id))
 	}
 	log.publishView(log.primary, state)
-	return state.loadKeys(log.primary)
+	return state.LoadKeys(log.primary)
 }
 
 // chooseFirstGeneration returns the store for a replica without a checkpoint: one that holds the beginning

@@ -156,7 +156,7 @@ func (e *Engine) Snapshot(id ids.LogID) (checkpoint checkpoint.Checkpoint, end s
 	if log.isAhead {
 		return checkpoint, end, ErrUnknownLog
 	}
-	return log.state.createCheckpoint(), log.state.extent.End, nil
+	return log.state.CreateCheckpoint(), log.state.Extent.End, nil
 }
 
 // Export returns verified whole frames from position from, up to cap(buffer) bytes and in buffer, except that

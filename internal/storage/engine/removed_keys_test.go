@@ -111,7 +111,7 @@ func TestUnusableKeyFileIsDamage(t *testing.T) {
 		"empty":    func(fs vfs.FS, _, _ []byte) error { return vfs.WriteFile(fs, keyFilePath, nil) },
 		"outdated": func(fs vfs.FS, earlier, _ []byte) error { return vfs.WriteFile(fs, keyFilePath, earlier) },
 		"flipped bit": func(fs vfs.FS, _, current []byte) error {
-			current[keyFileHeaderBytes] ^= 1
+			current[len(current)/2] ^= 1
 			return vfs.WriteFile(fs, keyFilePath, current)
 		},
 	} {

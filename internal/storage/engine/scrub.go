@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/repair"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -118,7 +119,7 @@ func (o repairOwner) TrimBefore(ctx context.Context, class iosched.Class, target
 		}
 		defer o.engine.RequestCheckpoint(id)
 		current := log.view.Load()
-		if !log.publishStart(planTrim(target, current.firstOffset, current.extent.End), 0) {
+		if !log.publishStart(apply.PlanTrim(target, current.firstOffset, current.extent.End), 0) {
 			return ErrUnknownLog
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -81,16 +82,16 @@ func TestSalvageWithoutAWALContinuesFromTheLastSealAndFrame(t *testing.T) {
 			require.NoError(t, n.InstallSalvage(t.Context(), testLog, salvaged))
 			n.requireHistory(testLog, h)
 			require.Len(t, n.installedKeys.Keys, h.sequencer.KeyCount())
-			expected, err := decodeAppliedState(original)
+			expected, err := apply.DecodeState(original)
 			require.NoError(t, err)
-			actual, err := decodeAppliedState(salvaged)
+			actual, err := apply.DecodeState(salvaged)
 			require.NoError(t, err)
-			require.Equal(t, map[string]uint64{"reader": 7}, actual.sequencer.Cursors())
-			require.Equal(t, expected.sequencer.LogTime(), actual.sequencer.LogTime())
-			require.Equal(t, expected.sequencer.TotalBytes(), actual.sequencer.TotalBytes())
-			require.Equal(t, laterCount > 0, actual.sequencer.IsSegmentOpen())
-			require.Equal(t, expected.segment, actual.segment)
-			require.Equal(t, expected.recordsHash, actual.recordsHash)
+			require.Equal(t, map[string]uint64{"reader": 7}, actual.Sequencer.Cursors())
+			require.Equal(t, expected.Sequencer.LogTime(), actual.Sequencer.LogTime())
+			require.Equal(t, expected.Sequencer.TotalBytes(), actual.Sequencer.TotalBytes())
+			require.Equal(t, laterCount > 0, actual.Sequencer.IsSegmentOpen())
+			require.Equal(t, expected.Segment, actual.Segment)
+			require.Equal(t, expected.RecordsHash, actual.RecordsHash)
 		})
 	}
 }
@@ -103,8 +104,8 @@ func TestRecordsThatAreNotLocalDoNotCountAsTrimmed(t *testing.T) {
 	n.waitForTrim()
 	state, err := n.loadDurableState(testLog)
 	require.NoError(t, err)
-	state.extent.Start = n.findView(testLog).store.PlanTrim(70)
-	state.firstKeyOffset = state.extent.Start.Offset
+	state.Extent.Start = n.findView(testLog).store.PlanTrim(70)
+	state.FirstKeyOffset = state.Extent.Start.Offset
 	_, err = n.rewriteCheckpoint(testLog, testReplica, &state)
 	require.NoError(t, err)
 	n.close()
@@ -176,9 +177,9 @@ func TestSalvageThatEndsAfterAHeaderHasTheHashOfTheLastRecords(t *testing.T) {
 
 		salvaged, err := startReplica(t, fs, h, 0).CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
 		require.NoError(t, err)
-		state, err := decodeAppliedState(salvaged)
+		state, err := apply.DecodeState(salvaged)
 		require.NoError(t, err)
-		require.True(t, state.sequencer.IsSegmentOpen())
-		require.Equal(t, expectedHash, state.recordsHash, "legacyCount=%d", legacyCount)
+		require.True(t, state.Sequencer.IsSegmentOpen())
+		require.Equal(t, expectedHash, state.RecordsHash, "legacyCount=%d", legacyCount)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -214,7 +215,7 @@ func (im *importer) InstallSalvage(ctx context.Context, id ids.LogID, checkpoint
 func (im *importer) installCheckpoint(
 	ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint, isSalvage bool,
 ) error {
-	state, err := decodeAppliedState(checkpoint)
+	state, err := apply.DecodeState(checkpoint)
 	if err != nil {
 		return err
 	}
@@ -228,8 +229,8 @@ func (im *importer) installCheckpoint(
 		defer im.applier.resume(log)
 		// The replica has the keys that it has applied, unless a forced recovery has changed which of them are live.
 		var firstKeyOffset uint64
-		if !isSalvage && raft.IsSameTermGeneration(log.state.term, state.term) {
-			firstKeyOffset = log.state.sequencer.NextOffset()
+		if !isSalvage && raft.IsSameTermGeneration(log.state.Term, state.Term) {
+			firstKeyOffset = log.state.Sequencer.NextOffset()
 		}
 		err := im.installState(log, state, firstKeyOffset)
 		if isSalvage {
@@ -242,9 +243,9 @@ func (im *importer) installCheckpoint(
 		// Nor would it replace damaged ones, or supply the records before an inherited store.
 		imported := log.getImportStore().Extent()
 		lacksFirstRecords := errors.Is(err, ErrIncompleteSnapshot) &&
-			imported.Start.Offset > state.sequencer.FirstOffset() && imported.End.Byte <= state.extent.End.Byte
+			imported.Start.Offset > state.Sequencer.FirstOffset() && imported.End.Byte <= state.Extent.End.Byte
 		if errors.Is(err, store.ErrCorrupt) || lacksFirstRecords {
-			return &UnusableImportError{From: log.view.Load().extent.End, EndByte: state.extent.End.Byte, cause: err}
+			return &UnusableImportError{From: log.view.Load().extent.End, EndByte: state.Extent.End.Byte, cause: err}
 		}
 		return err
 	})
@@ -276,33 +277,33 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 }
 
 // installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.
-func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64) error {
+func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOffset uint64) error {
 	previous := log.view.Load()
-	if state.index <= previous.index {
-		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
+	if state.Index <= previous.index {
+		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.Index, previous.index)
 	}
 	target, err := log.findCoveringStore(&state)
 	if err != nil {
 		return err
 	}
-	state.trimmedOffset = 0
-	state.generation, state.extent.Start = target.Name().Generation, planTrim(target, state.sequencer.FirstOffset(), state.extent.End)
+	state.TrimmedOffset = 0
+	state.Generation, state.Extent.Start = target.Name().Generation, apply.PlanTrim(target, state.Sequencer.FirstOffset(), state.Extent.End)
 	if err := im.syncStore(target); err != nil {
 		return err
 	}
-	keys, err := state.loadKeysFrom(target, firstKeyOffset)
+	keys, err := state.LoadKeysFrom(target, firstKeyOffset)
 	if err != nil {
 		return err
 	}
-	checkpoint := state.createCheckpoint()
-	if err := attachLocalState(&checkpoint, target, state.extent); err != nil {
+	checkpoint := state.CreateCheckpoint()
+	if err := apply.AttachLocalState(&checkpoint, target, state.Extent); err != nil {
 		return err
 	}
 
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
 	log.listener.OnSnapshotReady(log.id, checkpoint, sequencer.KeySuffix{FirstOffset: firstKeyOffset, Keys: keys})
-	if err := im.waitForInstallResult(log, state.index); err != nil {
+	if err := im.waitForInstallResult(log, state.Index); err != nil {
 		log.view.Store(previous)
 		return err
 	}
@@ -311,29 +312,29 @@ func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOf
 	log.primary = target
 	log.stateMutex.Unlock()
 	log.reportMutex.Lock()
-	log.reportedIndex = state.index
+	log.reportedIndex = state.Index
 	log.reportMutex.Unlock()
 	if target != previous.store {
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start), im.directory.RemoveKeyFile(log.id)))
+	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.Extent.Start), im.directory.RemoveKeyFile(log.id)))
 	return nil
 }
 
 // findCoveringStore returns the store that holds all retained records of state.
-func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error) {
+func (l *appliedLog) findCoveringStore(state *apply.State) (*store.Store, error) {
 	for _, candidate := range []*store.Store{l.primary, l.staged.Load()} {
 		if candidate == nil {
 			continue
 		}
-		if extent := candidate.Extent(); extent.Start.Offset <= state.sequencer.FirstOffset() &&
-			extent.End.Byte >= state.extent.End.Byte {
-			return candidate, candidate.CheckPosition(state.extent.End)
+		if extent := candidate.Extent(); extent.Start.Offset <= state.Sequencer.FirstOffset() &&
+			extent.End.Byte >= state.Extent.End.Byte {
+			return candidate, candidate.CheckPosition(state.Extent.End)
 		}
 	}
 	return nil, fmt.Errorf("%w: firstOffset=%d end=%+v imported=%+v",
-		ErrIncompleteSnapshot, state.sequencer.FirstOffset(), state.extent.End, l.getImportStore().Extent())
+		ErrIncompleteSnapshot, state.Sequencer.FirstOffset(), state.Extent.End, l.getImportStore().Extent())
 }
 
 func (im *importer) waitForInstallResult(log *appliedLog, index uint64) error {

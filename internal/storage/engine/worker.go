@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -59,17 +60,17 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 	defer log.stateMutex.Unlock()
 	state := &log.state
 	lastIndex := next.Entries[len(next.Entries)-1].Index
-	if lastIndex <= state.index {
+	if lastIndex <= state.Index {
 		return false, nil
 	}
 	log.isAhead = true
-	before := state.extent
-	firstOffset := state.sequencer.FirstOffset()
+	before := state.Extent
+	firstOffset := state.Sequencer.FirstOffset()
 	frames := (*buffer)[:0]
 	var loaded []raft.Entry
 	for i := range next.Entries {
 		entry := &next.Entries[i]
-		if entry.Index <= state.index {
+		if entry.Index <= state.Index {
 			continue
 		}
 		data := entry.Data
@@ -86,20 +87,20 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 			}
 			data = stored.Data
 		}
-		frames = state.applyEntry(frames, log.id, entry, data)
+		frames = state.ApplyEntry(frames, log.id, entry, data)
 	}
-	*buffer, state.configuration = frames, next.Configuration
+	*buffer, state.Configuration = frames, next.Configuration
 	if len(frames) > 0 {
 		if err := a.writeFrames(log, store.Chunk{Start: before.End, Frames: frames}); err != nil {
 			return false, err
 		}
 	}
-	if state.sequencer.FirstOffset() != firstOffset {
-		state.advanceStart(planTrim(log.primary, state.sequencer.FirstOffset(), state.extent.End))
+	if state.Sequencer.FirstOffset() != firstOffset {
+		state.AdvanceStart(apply.PlanTrim(log.primary, state.Sequencer.FirstOffset(), state.Extent.End))
 	}
 	log.isAhead = false
 	log.publishView(log.primary, state)
-	return state.extent.Start != before.Start, nil
+	return state.Extent.Start != before.Start, nil
 }
 
 // waitForSpace returns once the store of log may buffer another slice, or with errApplyStalled. On a full disk, only the
@@ -115,7 +116,7 @@ func (a *applier) waitForSpace(log *appliedLog) error {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if log.committedFirstOffset > log.state.sequencer.FirstOffset() && !log.primary.IsBufferFull() {
+	if log.committedFirstOffset > log.state.Sequencer.FirstOffset() && !log.primary.IsBufferFull() {
 		return nil
 	}
 	return errApplyStalled
@@ -147,7 +148,7 @@ func isOutOfResources(err error) bool {
 
 // writeFrames writes chunk, which ends at the log's applied position.
 func (a *applier) writeFrames(log *appliedLog, chunk store.Chunk) error {
-	err := log.primary.WriteVerified(chunk, log.state.extent.End)
+	err := log.primary.WriteVerified(chunk, log.state.Extent.End)
 	if !errors.Is(err, store.ErrDiverged) && !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
@@ -156,5 +157,5 @@ func (a *applier) writeFrames(log *appliedLog, chunk store.Chunk) error {
 	if err := log.primary.Truncate(chunk.Start); err != nil {
 		return err
 	}
-	return log.primary.WriteVerified(chunk, log.state.extent.End)
+	return log.primary.WriteVerified(chunk, log.state.Extent.End)
 }

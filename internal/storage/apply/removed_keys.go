@@ -1,4 +1,4 @@
-package engine
+package apply
 
 // This file keeps the idempotency keys of the records that a source's trim has removed. They expired before that trim, but
 // the replica needs them to sequence the entries between its checkpoint and the trim.
@@ -18,9 +18,9 @@ const (
 	keyFileHeaderBytes = 17
 )
 
-// encodeKeyFile encodes those of keys, the result of loadKeys, that are below endOffset.
-func (s *appliedState) encodeKeyFile(keys []sequencer.Key, endOffset uint64) []byte {
-	data := binary.LittleEndian.AppendUint64([]byte{keyFileVersion}, s.index)
+// EncodeKeyFile encodes those of keys, the result of LoadKeys, that are below endOffset.
+func (s *State) EncodeKeyFile(keys []sequencer.Key, endOffset uint64) []byte {
+	data := binary.LittleEndian.AppendUint64([]byte{keyFileVersion}, s.Index)
 	data = binary.LittleEndian.AppendUint64(data, endOffset)
 	for index := 0; index < len(keys) && keys[index].Offset < endOffset; index++ {
 		data = sequencer.AppendKey(data, &keys[index])
@@ -28,13 +28,13 @@ func (s *appliedState) encodeKeyFile(keys []sequencer.Key, endOffset uint64) []b
 	return data
 }
 
-// needsKeyFile reports whether a live key may precede extent.Start. No applied trim passes a live key.
-func (s *appliedState) needsKeyFile() bool {
-	return s.sequencer.IsKeyLive(&s.lastKey) && max(s.firstKeyOffset, s.sequencer.FirstOffset()) < s.extent.Start.Offset
+// NeedsKeyFile reports whether a live key may precede Extent.Start. No applied trim passes a live key.
+func (s *State) NeedsKeyFile() bool {
+	return s.Sequencer.IsKeyLive(&s.LastKey) && max(s.FirstKeyOffset, s.Sequencer.FirstOffset()) < s.Extent.Start.Offset
 }
 
-// scanKeyFile is store.Store.ScanAnnotations for the keys from firstOffset to extent.Start.
-func (s *appliedState) scanKeyFile(source *store.Store, firstOffset uint64, visit func(annotation []byte) bool) error {
+// scanKeyFile is store.Store.ScanAnnotations for the keys from firstOffset to Extent.Start.
+func (s *State) scanKeyFile(source *store.Store, firstOffset uint64, visit func(annotation []byte) bool) error {
 	data, err := source.Directory().ReadKeyFile(source.Name().Log)
 	switch {
 	case err != nil:
@@ -45,15 +45,15 @@ func (s *appliedState) scanKeyFile(source *store.Store, firstOffset uint64, visi
 		return fmt.Errorf("%w: key file has %d bytes", store.ErrCorrupt, len(data))
 	}
 	index, endOffset := binary.LittleEndian.Uint64(data[1:]), binary.LittleEndian.Uint64(data[9:])
-	if index > s.index || endOffset < s.extent.Start.Offset {
+	if index > s.Index || endOffset < s.Extent.Start.Offset {
 		return fmt.Errorf("%w: key file has index=%d endOffset=%d, and its checkpoint index=%d startOffset=%d",
-			store.ErrCorrupt, index, endOffset, s.index, s.extent.Start.Offset)
+			store.ErrCorrupt, index, endOffset, s.Index, s.Extent.Start.Offset)
 	}
 	for end := len(data); end > keyFileHeaderBytes; end -= sequencer.EncodedKeyBytes {
 		annotation := data[end-sequencer.EncodedKeyBytes : end]
 		key, _ := sequencer.DecodeKey(annotation) // The length was checked.
 		// After a crash, the file can be ahead of the checkpoint.
-		if key.Offset < s.extent.Start.Offset && (key.Offset < firstOffset || !visit(annotation)) {
+		if key.Offset < s.Extent.Start.Offset && (key.Offset < firstOffset || !visit(annotation)) {
 			break
 		}
 	}

@@ -1,4 +1,4 @@
-package engine
+package apply
 
 // This file turns the effect of an entry into frames. Every replica must build the same bytes.
 
@@ -8,43 +8,43 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// appendFrames appends the frames of the entry that s.sequencer has just applied: a header, its records and a seal, each
+// appendFrames appends the frames of the entry that s.Sequencer has just applied: a header, its records and a seal, each
 // if effect asks for it.
-func (s *appliedState) appendFrames(frames []byte, log ids.LogID, result *sequencer.Result, effect *sequencer.Effect) []byte {
+func (s *State) appendFrames(frames []byte, log ids.LogID, result *sequencer.Result, effect *sequencer.Effect) []byte {
 	progress := store.Progress{LogTime: int64(effect.LogTime), TotalBytes: effect.TotalBytes}
 	if effect.BeginsSegment {
-		s.segment = store.SegmentID{Log: log, Nonce: effect.HistoryNonce, Start: s.extent.End}
+		s.Segment = store.SegmentID{Log: log, Nonce: effect.HistoryNonce, Start: s.Extent.End}
 		before := store.Progress{LogTime: progress.LogTime, TotalBytes: progress.TotalBytes - uint64(len(effect.Records))}
-		frames, s.extent.End = store.AppendHeaderFrame(frames, s.segment, before)
+		frames, s.Extent.End = store.AppendHeaderFrame(frames, s.Segment, before)
 	}
 	if result.Outcome == sequencer.OutcomeStored {
 		frames = s.appendRecordsFrame(frames, result, effect, progress)
 	}
 	if effect.SealsSegment {
-		seal := store.Seal{Segment: s.segment, Index: s.index, Term: s.term, SequencerState: s.sequencer.Encode(nil)}
-		frames, s.extent.End = store.AppendSealFrame(frames, s.extent.End, seal, progress)
+		seal := store.Seal{Segment: s.Segment, Index: s.Index, Term: s.Term, SequencerState: s.Sequencer.Encode(nil)}
+		frames, s.Extent.End = store.AppendSealFrame(frames, s.Extent.End, seal, progress)
 	}
 	return frames
 }
 
-func (s *appliedState) appendRecordsFrame(
+func (s *State) appendRecordsFrame(
 	frames []byte, result *sequencer.Result, effect *sequencer.Effect, progress store.Progress,
 ) []byte {
 	batch := store.Batch{Timestamp: result.Timestamp, RecordCount: result.RecordCount, Records: effect.Records}
 	var annotation [sequencer.EncodedKeyBytes]byte
 	if effect.HasKey {
-		if !s.sequencer.IsKeyLive(&s.lastKey) {
-			s.firstKeyOffset = effect.Key.Offset
+		if !s.Sequencer.IsKeyLive(&s.LastKey) {
+			s.FirstKeyOffset = effect.Key.Offset
 		}
-		s.lastKey = effect.Key
+		s.LastKey = effect.Key
 		batch.Annotation = sequencer.AppendKey(annotation[:0], &effect.Key)
 	}
 	if effect.IsUpgraded {
 		batch.Offset, batch.BodyHash = result.Offset, effect.BodyHash
-		frames, s.extent.End = store.AppendRecordsFrame(frames, s.extent.End, batch, progress)
+		frames, s.Extent.End = store.AppendRecordsFrame(frames, s.Extent.End, batch, progress)
 	} else {
-		frames, s.extent.End = store.AppendFrame(frames, s.extent.End, batch)
+		frames, s.Extent.End = store.AppendFrame(frames, s.Extent.End, batch)
 	}
-	s.recordsHash = s.extent.End.Hash
+	s.RecordsHash = s.Extent.End.Hash
 	return frames
 }

@@ -1,4 +1,4 @@
-package engine
+package apply
 
 import (
 	"testing"
@@ -11,9 +11,9 @@ import (
 )
 
 func TestUnknownVersionInEachPartOfACheckpointIsRefused(t *testing.T) {
-	state, err := decodeAppliedState(checkpoint.Checkpoint{})
+	state, err := DecodeState(checkpoint.Checkpoint{})
 	require.NoError(t, err)
-	saved := state.createCheckpoint()
+	saved := state.CreateCheckpoint()
 	sizeBytes := len(checkpoint.Append(nil, &saved))
 	storeOffset := sizeBytes - len(saved.Store)
 	sequencerOffset := storeOffset - len(saved.Sequencer)
@@ -23,7 +23,7 @@ func TestUnknownVersionInEachPartOfACheckpointIsRefused(t *testing.T) {
 		encoded[versionOffset] = 99
 		decoded, err := checkpoint.Decode(encoded)
 		if err == nil {
-			_, err = decodeAppliedState(decoded)
+			_, err = DecodeState(decoded)
 		}
 		require.Regexp(t, "version.99", err, "versionOffset=%d", versionOffset)
 		// A replica with corrupt data would be deleted and rebuilt.

@@ -1,0 +1,64 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// LoadKeys returns the live idempotency keys, oldest first.
+func (s *State) LoadKeys(source *store.Store) ([]sequencer.Key, error) {
+	return s.LoadKeysFrom(source, 0)
+}
+
+// LoadKeysFrom is LoadKeys without the keys below firstOffset.
+func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
+	firstOffset = max(firstOffset, s.FirstKeyOffset, s.Sequencer.FirstOffset())
+	if !s.Sequencer.IsKeyLive(&s.LastKey) {
+		return nil, nil
+	}
+	var keys []sequencer.Key
+	var decodeErr error
+	addLiveKey := func(annotation []byte) bool {
+		var key sequencer.Key
+		key, decodeErr = sequencer.DecodeKey(annotation)
+		if decodeErr != nil || !s.Sequencer.IsKeyLive(&key) {
+			return false
+		}
+		keys = append(keys, key)
+		return true
+	}
+	err := source.ScanAnnotations(max(firstOffset, s.Extent.Start.Offset), s.Extent.End, addLiveKey)
+	if err == nil && firstOffset < s.Extent.Start.Offset {
+		err = s.scanKeyFile(source, firstOffset, addLiveKey)
+	}
+	if err == nil {
+		err = decodeErr
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load idempotency keys: %w", err)
+	}
+	slices.Reverse(keys)
+	return keys, nil
+}
+
+// DropUnreadableKeys makes LoadKeys begin after the last segment whose keys are unreadable, and returns its result.
+func (s *State) DropUnreadableKeys(source *store.Store) ([]sequencer.Key, error) {
+	if keys, err := s.LoadKeys(source); !errors.Is(err, store.ErrCorrupt) {
+		return keys, err
+	}
+	firstOffset := max(s.FirstKeyOffset, s.GetFirstOffset())
+	s.FirstKeyOffset = s.Extent.End.Offset
+	// The scan ends with the error of LoadKeys.
+	_ = source.ScanAnnotations(firstOffset, s.Extent.End, func(annotation []byte) bool {
+		key, err := sequencer.DecodeKey(annotation)
+		if err == nil {
+			s.FirstKeyOffset = key.Offset
+		}
+		return err == nil
+	})
+	return s.LoadKeys(source)
+}

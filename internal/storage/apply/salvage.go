@@ -1,0 +1,65 @@
+package apply
+
+import (
+	"errors"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// SalvageState returns the state at index that continues after the frames of source. replayed is the replica's own state.
+// The keys before FirstKeyOffset are unreadable if that exceeds the start of the store.
+func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow time.Duration) (*State, error) {
+	extent := source.Extent()
+	end, err := source.DescribeEnd()
+	if err != nil {
+		return nil, err
+	}
+	records := sequencer.StoredRecords{
+		FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
+		FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
+		Earlier: replayed.Sequencer,
+	}
+	if end.HasProgress {
+		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
+		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
+		records.FirstBytes = end.FirstTotalBytes
+	}
+	records.Gaps, err = FindStoredGaps(source)
+	if err != nil {
+		return nil, err
+	}
+	if seal := end.LastSeal; seal != nil && seal.Index > replayed.Index {
+		records.Earlier, err = sequencer.DecodeAppliedState(seal.SequencerState)
+		if err != nil {
+			return nil, err
+		}
+	}
+	scanErr := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
+		key, err := sequencer.DecodeKey(annotation)
+		return err == nil && records.AddKey(key, keyWindow)
+	})
+	if scanErr != nil && !errors.Is(scanErr, store.ErrCorrupt) {
+		return nil, scanErr
+	}
+	state := &State{
+		Index: index, Term: 1, Sequencer: sequencer.NewSalvagedState(records, index, keyWindow),
+		storeState: storeState{
+			Extent: extent, FirstKeyOffset: extent.Start.Offset, LastKey: records.LastKey,
+			Segment: end.Segment, RecordsHash: end.RecordsHash,
+		},
+	}
+	if scanErr != nil && records.LastKey == (sequencer.Key{}) {
+		state.FirstKeyOffset = extent.End.Offset
+	} else if _, err := state.DropUnreadableKeys(source); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// FindStoredGaps returns the gaps between the offsets of the frames in source.
+func FindStoredGaps(source *store.Store) (gaps sequencer.Gaps, err error) {
+	err = source.VisitOffsetGaps(func(start, end uint64) { gaps = append(gaps, sequencer.Gap{Start: start, End: end}) })
+	return gaps, err
+}
