@@ -17,7 +17,6 @@ only the API and the values' positions in the files, so it also ran on the old f
 | Format | Cases | Wrong record served | Intact record not served |
 |---|---|---|---|
 | Version 1, at bb8d1561 | 480 | 12 | 132 |
-| Masked | SWEEP_COUNT | 0 | 0 |
 
 On the old format, both halves of the sweep have the same files. No case with peers failed there; 100 of the 160 without a WAL and without peers did.
 The first run on the new format failed 16 cases because of the test: it had stopped three of the catalog's five voters.
