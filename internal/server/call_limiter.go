@@ -80,8 +80,8 @@ func trackGRPCCall(ctx context.Context, info *tap.Info) (context.Context, error)
 	if security.IsAnonymousMethod(info.FullMethodName) && !connection.HasRoomForAnonymousCall() {
 		return ctx, newBusyError("the connection has too many unauthenticated calls")
 	}
-	ctx, _ = connection.BeginCall(ctx)
-	return ctx, nil
+	ctx, call := connection.BeginCall(ctx)
+	return ctx, checkQueueDelay(info.FullMethodName, call)
 }
 
 // limitedRegistrar wraps the unary handlers of each service. An interceptor would run only after decoding.

@@ -22,7 +22,22 @@ var callCosts = map[string]time.Duration{
 	weirv1.LogService_Tunnel_FullMethodName:    300 * time.Microsecond,
 }
 
-var errNoCPU = newBusyError("the node had no CPU time for the call within %v", admission.MaxQueueDelay)
+// maxReadQueueDelay is admission.MaxQueueDelay for the methods of callCosts. It is shorter, because a forwarded call waits
+// on two nodes, and reads gain nothing from batches.
+const maxReadQueueDelay = 250 * time.Millisecond
+
+var errNoCPU = newBusyError("the node is overloaded, and had no CPU time for the call")
+
+// checkQueueDelay refuses a late gRPC call by its headers, before it has a goroutine. An append with a producer needs no
+// entry in admission's table of refusals: its successor would get a sequence gap, and store nothing.
+func checkQueueDelay(fullMethodName string, call *connlimit.Call) error {
+	_, isRead := callCosts[fullMethodName]
+	isAppend := fullMethodName == weirv1.LogService_Append_FullMethodName
+	if (isRead && call.QueueDelay() >= maxReadQueueDelay) || (isAppend && call.QueueDelay() >= admission.MaxQueueDelay) {
+		return errNoCPU
+	}
+	return nil
+}
 
 // scheduleCall returns once the handler of an authorized call may run, or a BUSY error.
 func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) error {
@@ -34,7 +49,7 @@ func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) er
 	if !isScheduled {
 		return nil
 	}
-	maxWait := admission.MaxQueueDelay - call.QueueDelay()
+	maxWait := maxReadQueueDelay - call.QueueDelay()
 	work := cpusched.Work{
 		Class: cpusched.Read, Tenant: s.guard.GetCaller(ctx).GetTokenName(), Cost: cost, Policy: cpusched.Refuse, MaxWait: maxWait,
 	}

@@ -22,7 +22,6 @@ type Call struct {
 	cancel     context.CancelCauseFunc
 	// excessBytes is 0 or excessCallBytes.
 	excessBytes int64
-	// queueDelay is that of the connection when the call began.
 	queueDelay time.Duration
 
 	// The mutex of connection guards these fields.
@@ -51,7 +50,7 @@ func FindCall(ctx context.Context) *Call {
 // read last, and it ends with that stream. On any other, the caller calls End.
 func (c *Connection) BeginCall(ctx context.Context) (context.Context, *Call) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	call := &Call{connection: c, cancel: cancel, queueDelay: c.QueueDelay()}
+	call := &Call{connection: c, cancel: cancel, queueDelay: time.Duration(c.cpu.undrainedWait.Load())}
 	c.ChargeCall()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -135,7 +134,8 @@ func (call *Call) TakeMessage(sizeBytes int) (takenBytes int) {
 	return takenBytes
 }
 
-// QueueDelay returns the least time for which the call's request has waited for the CPU. call may be nil.
+// QueueDelay returns how long the call's connection has waited for the CPU since its socket was last empty. That can exceed
+// the call's own wait, but a call states no send time, and may also have waited in its client. call may be nil.
 func (call *Call) QueueDelay() time.Duration {
 	if call == nil {
 		return 0

@@ -53,6 +53,8 @@ type cpuAccount struct {
 	readStreak atomic.Int64
 	// queueDelay is the result of QueueDelay.
 	queueDelay atomic.Int64
+	// undrainedWait sums the waits since the socket was last empty. It is the Call.QueueDelay of a new call.
+	undrainedWait atomic.Int64
 
 	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
 	backlogWait time.Duration
@@ -114,6 +116,7 @@ func (c *Connection) waitForCPU() error {
 func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
 	wait = c.limiter.CPU.Acquire(work)
 	c.cpu.backlogWait += wait
+	c.cpu.undrainedWait.Add(int64(wait))
 	return wait
 }
 
@@ -144,7 +147,11 @@ func (c *Connection) chargeRead(sizeBytes int) {
 }
 
 // beginRead precedes each read of the socket. hasBacklog means that it will take bytes that were there at the last one.
-func (c *Connection) beginRead(hasBacklog bool) {
+// wasDrained means that the last one emptied the socket.
+func (c *Connection) beginRead(hasBacklog, wasDrained bool) {
+	if wasDrained {
+		c.cpu.undrainedWait.Store(0)
+	}
 	if !hasBacklog {
 		c.cpu.backlogWait = 0
 	}
@@ -153,11 +160,17 @@ func (c *Connection) beginRead(hasBacklog bool) {
 	}
 }
 
+// forgetWaits is for bytes that have arrived after all earlier waits.
+func (c *Connection) forgetWaits() {
+	c.cpu.backlogWait = 0
+	c.cpu.undrainedWait.Store(0)
+}
+
 // readThenWait is for a socket whose readiness only a read can tell.
 func (c *Connection) readThenWait(buffer []byte) (int, error) {
-	c.cpu.backlogWait = 0
 	count, err := c.Conn.Read(buffer)
 	if count > 0 {
+		c.forgetWaits()
 		if err := c.waitForCPU(); err != nil {
 			return 0, err
 		}
