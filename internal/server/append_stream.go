@@ -18,7 +18,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -335,7 +334,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				TimeoutStart:       a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				RequestID:          request.RequestId,
-				Origin:             admission.Origin{Token: caller.GetTokenName(), QueueDelay: queueDelay},
+				Origin:             a.service.chargeAppend(caller, queueDelay),
 			})
 		}
 	}

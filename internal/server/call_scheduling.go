@@ -10,8 +10,10 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 // callCosts estimates the CPU time of the handlers, by full method name.
@@ -28,8 +30,7 @@ const maxReadQueueDelay = 250 * time.Millisecond
 
 var errNoCPU = newBusyError("the node is overloaded, and had no CPU time for the call")
 
-// checkQueueDelay refuses a late gRPC call by its headers, before it has a goroutine. An append with a producer needs no
-// entry in admission's table of refusals: its successor would get a sequence gap, and store nothing.
+// checkQueueDelay refuses a late gRPC call by its headers, before it has a goroutine.
 func checkQueueDelay(fullMethodName string, call *connlimit.Call) error {
 	_, isRead := callCosts[fullMethodName]
 	isAppend := fullMethodName == weirv1.LogService_Append_FullMethodName
@@ -49,14 +50,29 @@ func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) er
 	if !isScheduled {
 		return nil
 	}
+	caller := s.guard.GetCaller(ctx)
+	if !s.guard.AllowRequest(caller) {
+		return shard.ErrRateLimit
+	}
 	maxWait := maxReadQueueDelay - call.QueueDelay()
 	work := cpusched.Work{
-		Class: cpusched.Read, Tenant: s.guard.GetCaller(ctx).GetTokenName(), Cost: cost, Policy: cpusched.Refuse, MaxWait: maxWait,
+		Class: cpusched.Read, Tenant: caller.GetTokenName(), Cost: cost, Policy: cpusched.Refuse, MaxWait: maxWait,
 	}
 	if maxWait <= 0 || s.cpu.Acquire(work) >= maxWait {
 		return errNoCPU
 	}
 	return nil
+}
+
+// chargeAppend counts an append toward the rate limit of caller, and describes it for admission.
+func (s *logService) chargeAppend(caller security.Caller, queueDelay time.Duration) admission.Origin {
+	return admission.Origin{Token: caller.GetTokenName(), QueueDelay: queueDelay, ExceedsRateLimit: !s.guard.AllowRequest(caller)}
+}
+
+// ChargeAppend counts an append that has arrived on socket toward the rate limit of caller, and describes it for admission.
+func (g *Gateway) ChargeAppend(socket Socket, caller security.Caller) admission.Origin {
+	socket.RecordAppend()
+	return g.server.logs.chargeAppend(caller, socket.QueueDelay())
 }
 
 // scheduleStream is the grpc.StreamServerInterceptor for scheduleCall.

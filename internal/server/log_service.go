@@ -13,7 +13,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -224,7 +223,7 @@ func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.
 			Producer:           request.Producer,
 			RecoveryGeneration: request.RecoveryGeneration,
 			SendTime:           sendTime,
-			Origin:             admission.Origin{Token: s.guard.GetCaller(ctx).GetTokenName(), QueueDelay: connlimit.FindCall(ctx).QueueDelay()},
+			Origin:             s.chargeAppend(s.guard.GetCaller(ctx), connlimit.FindCall(ctx).QueueDelay()),
 		})
 		if err == nil {
 			err = result.Err

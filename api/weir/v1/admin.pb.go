@@ -4194,9 +4194,11 @@ func (x *Grant) GetLogPrefix() string {
 }
 
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Grants []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// That of CreateTokenRequest.
+	RateLimit     uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4245,10 +4247,19 @@ func (x *Token) GetGrants() []*Grant {
 	return nil
 }
 
+func (x *Token) GetRateLimit() uint32 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Grants []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The appends and reads per second that each node serves for the token, or 0 for no limit. Further ones get BUSY.
+	RateLimit     uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4295,6 +4306,13 @@ func (x *CreateTokenRequest) GetGrants() []*Grant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *CreateTokenRequest) GetRateLimit() uint32 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
 }
 
 type CreateTokenResponse struct {
@@ -4858,13 +4876,17 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x05Grant\x12$\n" +
 	"\x05right\x18\x01 \x01(\x0e2\x0e.weir.v1.RightR\x05right\x12\x1d\n" +
 	"\n" +
-	"log_prefix\x18\x02 \x01(\tR\tlogPrefix\"C\n" +
+	"log_prefix\x18\x02 \x01(\tR\tlogPrefix\"b\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\"P\n" +
+	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x03 \x01(\rR\trateLimit\"o\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\"-\n" +
+	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x03 \x01(\rR\trateLimit\"-\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"\x13\n" +
 	"\x11ListTokensRequest\"<\n" +

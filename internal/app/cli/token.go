@@ -27,9 +27,10 @@ func newTokenCreateCommand(options *globalOptions) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	grants := command.Flags().StringSlice("grant", nil, "a right of the token, as `RIGHT[:PREFIX]`; can be repeated")
+	rateLimit := command.Flags().Uint32("rate-limit", 0, "appends and reads per second that each node serves for the token; 0 is no limit")
 	_ = command.MarkFlagRequired("grant") // It fails only for an unknown flag.
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
-		request := &weirv1.CreateTokenRequest{Name: arguments[0]}
+		request := &weirv1.CreateTokenRequest{Name: arguments[0], RateLimit: *rateLimit}
 		for _, text := range *grants {
 			grant, err := parseGrant(text)
 			if err != nil {
@@ -69,13 +70,17 @@ func newTokenListCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		return options.printResult(command, response, func(text *textOutput) {
-			text.addRow("TOKEN", "GRANTS")
+			text.addRow("TOKEN", "GRANTS", "RATE LIMIT")
 			for _, token := range response.Tokens {
 				grants := make([]string, len(token.Grants))
 				for index, grant := range token.Grants {
 					grants[index] = formatGrant(grant)
 				}
-				text.addRow(token.Name, strings.Join(grants, ","))
+				rateLimit := "none"
+				if token.RateLimit > 0 {
+					rateLimit = fmt.Sprintf("%d/s", token.RateLimit)
+				}
+				text.addRow(token.Name, strings.Join(grants, ","), rateLimit)
 			}
 		})
 	})

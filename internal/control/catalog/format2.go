@@ -243,14 +243,14 @@ func (t Token) toMessage() *catalogv1.Token {
 	grants := convertAll(t.Grants, func(grant Grant) *catalogv1.Grant {
 		return &catalogv1.Grant{Right: string(grant.Right), Prefix: grant.Prefix}
 	})
-	return &catalogv1.Token{Name: t.Name, Hash: t.Hash, Grants: grants}
+	return &catalogv1.Token{Name: t.Name, Hash: t.Hash, Grants: grants, RateLimit: t.RateLimit}
 }
 
 func parseToken(message *catalogv1.Token) Token {
 	grants := convertAll(message.Grants, func(grant *catalogv1.Grant) Grant {
 		return Grant{Right: Right(grant.Right), Prefix: grant.Prefix}
 	})
-	return Token{Name: message.Name, Hash: message.Hash, Grants: grants}
+	return Token{Name: message.Name, Hash: message.Hash, Grants: grants, RateLimit: message.RateLimit}
 }
 
 // convertAll returns nil if values is empty.

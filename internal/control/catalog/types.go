@@ -251,6 +251,8 @@ type Token struct {
 	// Hash is HashSecret of the secret.
 	Hash   string
 	Grants []Grant
+	// RateLimit, unless zero, is the appends and reads per second that each node serves. It needs ids.ClusterVersion4.
+	RateLimit uint32
 }
 
 // IsClusterAdmin reports whether the token has the admin right without a prefix.

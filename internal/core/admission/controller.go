@@ -49,6 +49,8 @@ type Origin struct {
 	Token string
 	// QueueDelay is how long the append has waited for the node to read it.
 	QueueDelay time.Duration
+	// ExceedsRateLimit means that the token has sent too much. Such a refusal is no sign of an overload.
+	ExceedsRateLimit bool
 }
 
 // Request is an append that asks for admission.
@@ -62,10 +64,10 @@ type Request struct {
 
 // Reservation is what an admitted append holds until Controller.Release. The zero value holds nothing.
 type Reservation struct {
-	sizeBytes     int32
-	bucket        uint16
-	rank          uint8
-	isProbeSample bool
+	sizeBytes           int32
+	bucket, tokenBucket uint16
+	rank                uint8
+	isProbeSample       bool
 	// IsDelayIgnored means that the append's delay says nothing about the node: it waited for its log's credit, or got
 	// its result without a commit.
 	IsDelayIgnored bool
@@ -107,6 +109,7 @@ type Controller struct {
 	heldBytes      int64
 	logBytes       [logBucketCount]int32
 	rankBytes      [rankCount]int64
+	tokens         tokenTable
 	lastCommitTime time.Duration
 
 	// probeNumber counts the probeIntervals of the wall clock.
@@ -139,7 +142,12 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	if request.Log == ids.CatalogLog {
 		return Reservation{}, true
 	}
+	if request.Origin.ExceedsRateLimit {
+		c.refused.Add(now, &request.Producer, struct{}{})
+		return Reservation{}, false
+	}
 	reservation.bucket = uint16(request.Log % logBucketCount)
+	reservation.tokenBucket = findTokenBucket(request.Origin.Token)
 	reservation.sizeBytes = int32(min(request.SizeBytes, steadyBurstBytes) + appendOverheadBytes)
 	reservation.rank = c.demand.recordOffer(now, reservation.bucket, reservation.sizeBytes)
 	if _, followsRefusal := c.refused.Find(now, &request.Producer); followsRefusal {
@@ -155,7 +163,7 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 			reservation.isProbeSample = true
 			c.probe.hasSample = true
 		}
-	case c.isQuiet(reservation):
+	case c.isQuiet(reservation), c.isWithinTokenShare(reservation):
 	default:
 		c.refuseRequest(now, request)
 		return Reservation{}, false
@@ -163,6 +171,7 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	c.refused.Remove(&request.Producer)
 	c.rankBytes[reservation.rank] += int64(reservation.sizeBytes)
 	c.heldBytes += int64(reservation.sizeBytes)
+	c.tokens.addBytes(reservation.tokenBucket, int64(reservation.sizeBytes))
 	c.logBytes[reservation.bucket] += reservation.sizeBytes
 	return reservation, true
 }
@@ -186,6 +195,13 @@ func (c *Controller) isQuiet(reservation Reservation) bool {
 	return quietBytes <= max(shareBytes, minLimitBytes) && c.heldBytes < c.computeBudgetBytes()+minLimitBytes
 }
 
+// isWithinTokenShare applies the rule of the whole limit to an equal part of it for each token. A token that has filled the
+// limit thus takes nothing from another, however many logs it writes to.
+func (c *Controller) isWithinTokenShare(reservation Reservation) bool {
+	unusedBytes := c.tokens.computeUnusedShare(reservation.tokenBucket, c.limitBytes)
+	return int64(c.logBytes[reservation.bucket]) < logThreshold.ComputeLimit(unusedBytes) && c.heldBytes < c.computeBudgetBytes()
+}
+
 func (c *Controller) computeBudgetBytes() int64 {
 	return c.budgetBytes * (100 - c.pressure.MemoryPercent) / 100
 }
@@ -203,6 +219,7 @@ func (c *Controller) Release(now time.Duration, completion Completion) {
 	reservation := completion.Reservation
 	sizeBytes := int64(reservation.sizeBytes)
 	c.heldBytes -= sizeBytes
+	c.tokens.addBytes(reservation.tokenBucket, -sizeBytes)
 	c.rankBytes[reservation.rank] -= sizeBytes
 	c.logBytes[reservation.bucket] -= reservation.sizeBytes
 	switch {

@@ -16,7 +16,10 @@
 // # Who is refused
 //
 // Within the limit, the logs that hold most are refused first. The logs are also ranked by what they offer, and
-// the lowest ranks are admitted beyond the limit for as long as they hold a minor part of the admitted bytes.
+// the lowest ranks are admitted beyond the limit for as long as they hold a minor part of the admitted bytes. So is a
+// token that holds less than an equal part of the limit.
+//
+// An append that has waited MaxQueueDelay for the node to read it is refused whatever the limit, and begins an overload.
 //
 // A Controller is pure, and not safe for concurrent use. journal/admission.md has the designs that lost.
 package admission

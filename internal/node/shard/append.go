@@ -112,7 +112,9 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		offers...)
 	var refusal error
 	for i, request := range requests {
-		if !decisions[i].IsAdmitted {
+		if !decisions[i].IsAdmitted && request.Origin.ExceedsRateLimit {
+			addFailure(request.RequestID, ErrRateLimit)
+		} else if !decisions[i].IsAdmitted {
 			if refusal == nil {
 				refusal = newOverloadError(request.Origin.QueueDelay)
 			}

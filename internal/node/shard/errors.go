@@ -19,6 +19,8 @@ const overloadMessage, overloadRetryDelay = "the node is overloaded", 50 * time.
 var (
 	ErrClosed     = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node is stopping")
 	errOverloaded = newBusyError(overloadMessage, overloadRetryDelay)
+	// ErrRateLimit is the refusal of a request beyond the rate limit of its token.
+	ErrRateLimit = newBusyError("the token has exceeded its rate limit on this node; 'weir token list' shows it", 100*time.Millisecond)
 	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
 	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 		"outcome unknown: the deadline passed or leadership changed before the commit")

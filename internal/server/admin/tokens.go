@@ -9,6 +9,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -63,9 +64,13 @@ func (s *Service) CreateToken(
 		return nil, cluster.ConvertError(err)
 	}
 	token, secret := generateToken(request.Name, grants)
+	token.RateLimit = request.RateLimit
 	if err := s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
 		if state.TokenByName(token.Name) != nil {
 			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
+		}
+		if err := state.RequireClusterVersion("rate_limit", ids.ClusterVersion4); err != nil && token.RateLimit > 0 {
+			return catalog.Delta{}, err
 		}
 		return catalog.Delta{PutTokens: []catalog.Token{token}}, state.CheckGrantCapacity(len(grants))
 	}); err != nil {
@@ -82,7 +87,7 @@ func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (
 	}
 	response := &weirv1.ListTokensResponse{}
 	for _, token := range state.Tokens() {
-		entry := &weirv1.Token{Name: token.Name}
+		entry := &weirv1.Token{Name: token.Name, RateLimit: token.RateLimit}
 		for _, grant := range token.Grants {
 			entry.Grants = append(entry.Grants, &weirv1.Grant{
 				Right: weirv1.Right(max(0, slices.Index(rights, grant.Right))), LogPrefix: grant.Prefix,

@@ -121,10 +121,12 @@ func (c *connection) readRequests(ctx context.Context) error {
 		_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout)) // It fails only on a closed socket.
 	}
 	for !c.session.hasFailed {
+		c.socket.YieldCPU()
 		frame, err := c.readFrame()
 		if err != nil {
 			return err
 		}
+		c.socket.ChargeCall()
 		readTime := time.Now()
 		pending, err := c.startExchange(ctx, *frame)
 		c.socket.ReleaseMessage(len(*frame))

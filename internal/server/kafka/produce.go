@@ -186,6 +186,7 @@ func (s *Server) submitPartitions(
 				dropped = dropped[1:]
 			}
 			if err == nil {
+				next.Origin = s.config.Gateway.ChargeAppend(sender.socket, sender.caller)
 				err = s.queueAppend(ctx, state, queue, next, partition.Records)
 			}
 			if err != nil {

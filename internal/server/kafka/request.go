@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server"
 )
 
 // errNotMember closes a connection, so that the client tries another node.
@@ -35,6 +36,7 @@ type call struct {
 	age requestAge
 	// queuedExchanges is the connection's queue, of which a handler only reads the length. It is not set for Produce.
 	queuedExchanges <-chan *exchange
+	socket          server.Socket
 	// node is the local node, and not nil.
 	node *node.Node
 	// leaderSearch belongs to the connection's writer.
@@ -93,7 +95,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 			return nil, err
 		}
 	}
-	sender := call{session: c.session, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
+	sender := call{session: c.session, socket: c.socket, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
 	sender.mayBeKafkaJSBootstrap, c.mayBeKafkaJSBootstrap = c.mayBeKafkaJSBootstrap, false
 	if err := c.admitCall(&sender); err != nil {
 		return nil, err

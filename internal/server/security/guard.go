@@ -41,6 +41,7 @@ type CatalogSource interface {
 type Guard struct {
 	source       CatalogSource
 	synchronizer *synchronizer
+	rates        rateLimiters
 	firstRefresh sync.Once
 	// refreshed is closed when the refresh that firstRefresh starts has ended.
 	refreshed chan struct{}

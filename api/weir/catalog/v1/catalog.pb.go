@@ -940,10 +940,12 @@ func (x *DeletedName) GetFirstOffset() uint64 {
 }
 
 type Token struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Hash          string                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Hash   string                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Grants []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	// From cluster version 4.
+	RateLimit     uint32 `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +999,13 @@ func (x *Token) GetGrants() []*Grant {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Token) GetRateLimit() uint32 {
+	if x != nil {
+		return x.RateLimit
+	}
+	return 0
 }
 
 type Grant struct {
@@ -1154,11 +1163,13 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"D\n" +
 	"\vDeletedName\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
-	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"_\n" +
+	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"~\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12.\n" +
-	"\x06grants\x18\x03 \x03(\v2\x16.weir.catalog.v1.GrantR\x06grants\"5\n" +
+	"\x06grants\x18\x03 \x03(\v2\x16.weir.catalog.v1.GrantR\x06grants\x12\x1d\n" +
+	"\n" +
+	"rate_limit\x18\x04 \x01(\rR\trateLimit\"5\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05right\x18\x01 \x01(\tR\x05right\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefixB9Z7github.com/saltmarsh/weir/api/weir/catalog/v1;catalogv1b\x06proto3"
