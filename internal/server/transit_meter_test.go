@@ -23,4 +23,7 @@ func TestLatenessIsEvidenceOnlyAfterATimelyPeriod(t *testing.T) {
 	require.True(t, receiveFor(time.Minute, time.Millisecond))
 	require.True(t, receiveFor(1500*time.Millisecond, time.Second), "a new delay")
 	require.False(t, receiveFor(time.Second, time.Second), "a delay that has outlasted a verdict")
+	require.True(t, receiveFor(time.Minute, time.Millisecond))
+	require.False(t, meter.recordArrival(now, time.Second, time.Second/2), "a wait behind other clients")
+	require.False(t, receiveFor(200*time.Millisecond, time.Second), "the backlog of that wait")
 }

@@ -25,6 +25,16 @@ func TestCyclePeriodFollowsTheRateAndTheRoundTrip(t *testing.T) {
 	}
 }
 
+func TestCyclesRunOnLoopbackWhileAppendsWaitForTheCPU(t *testing.T) {
+	var clock cycleClock
+	clock.recordQueueDelay(time.Second)
+	clock.recordQueueDelay(0)
+	clock.updatePeriod(time.Second, 1, 0)
+	require.Equal(t, maxPeriod, clock.period)
+	clock.updatePeriod(2*time.Second, 1, 0)
+	require.Zero(t, clock.period)
+}
+
 func TestFirstInputAfterAnEmptyCycleDoesNotWait(t *testing.T) {
 	clock := cycleClock{period: 4}
 	for _, step := range []struct {

@@ -22,7 +22,7 @@ type Call struct {
 	cancel     context.CancelCauseFunc
 	// excessBytes is 0 or excessCallBytes.
 	excessBytes int64
-	queueDelay time.Duration
+	queueDelay  time.Duration
 
 	// The mutex of connection guards these fields.
 	hasEnded bool

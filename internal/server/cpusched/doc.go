@@ -7,10 +7,11 @@
 // not call it (heartbeats, votes, replication, the event loop, apply) thus runs first, and the requests that the node
 // cannot serve yet stay in their sockets, where they accumulate into larger and cheaper batches.
 //
-// A minor share of the cores is granted even if none is idle, so that background work cannot starve the clients.
+// A minor share of the cores is granted even if none is idle, so that background work cannot starve the clients. It falls
+// as goroutines queue up.
 //
 // The classes divide the granted time by weight, and the tenants of a class divide its time equally. The scheduler
 // refuses nothing. It returns how long the work has waited, from which its callers decide.
 //
-// journal/many-publishers.md has the measurements, and the designs that lost.
+// journal/client-cpu.md has the measurements, and the designs that lost.
 package cpusched

@@ -2,7 +2,6 @@ package cpusched
 
 import (
 	"container/heap"
-	"sync"
 	"time"
 )
 
@@ -14,17 +13,8 @@ type waiter struct {
 	granted chan time.Duration
 }
 
-var waiters = sync.Pool{New: func() any { return &waiter{granted: make(chan time.Duration, 1)} }}
-
 func newWaiter(work Work, now time.Duration) *waiter {
-	created := waiters.Get().(*waiter)
-	created.work, created.enqueueTime = work, now
-	return created
-}
-
-func (w *waiter) waitForGrant() time.Duration {
-	defer waiters.Put(w)
-	return <-w.granted
+	return &waiter{work: work, enqueueTime: now, granted: make(chan time.Duration, 1)}
 }
 
 func (w *waiter) isExpired(now time.Duration) bool {
@@ -102,7 +92,6 @@ func (q *classQueue) grantWaiters(now time.Duration, lateQueue *classQueue) {
 		taken := tenant.takeWaiter(now)
 		q.waitingCount--
 		q.virtualTime = tenant.virtualTime
-		tenantName := taken.work.Tenant // taken is reused after its grant.
 		switch {
 		case !taken.isExpired(now):
 			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost)
@@ -113,7 +102,7 @@ func (q *classQueue) grantWaiters(now time.Duration, lateQueue *classQueue) {
 			tenant.virtualTime += q.grantWaiter(now, taken, refusalCost)
 		}
 		if len(tenant.waiters) == 0 {
-			delete(q.tenants, tenantName)
+			delete(q.tenants, taken.work.Tenant)
 			heap.Pop(&q.order)
 		} else {
 			heap.Fix(&q.order, 0)

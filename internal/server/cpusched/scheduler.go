@@ -125,7 +125,7 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 		go s.pollUntilEmpty()
 	}
 	s.mutex.Unlock()
-	return queued.waitForGrant()
+	return <-queued.granted
 }
 
 // measureIdleTime returns the time that the idle cores may be granted, and adds the guaranteed share to the credits. A

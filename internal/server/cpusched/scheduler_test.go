@@ -1,0 +1,120 @@
+package cpusched
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const testCost = 100 * time.Microsecond
+
+// fixedCores is one core with a constant result of CountIdle.
+type fixedCores int
+
+func (fixedCores) CountAll() int    { return 1 }
+func (c fixedCores) CountIdle() int { return int(c) }
+
+// source is waiterCount goroutines that repeat work.
+type source struct {
+	work        Work
+	waiterCount int
+}
+
+// measureGrants returns the time that each of sources is granted in one second.
+func measureGrants(t *testing.T, cores Cores, sources ...source) (seconds []float64) {
+	synctest.Test(t, func(*testing.T) {
+		scheduler := New(cores)
+		endTime := time.Now().Add(time.Second)
+		granted := make([]atomic.Int64, len(sources))
+		var goroutines sync.WaitGroup
+		for index, source := range sources {
+			for range source.waiterCount {
+				goroutines.Go(func() {
+					for scheduler.Acquire(source.work); time.Now().Before(endTime); scheduler.Acquire(source.work) {
+						granted[index].Add(int64(source.work.Cost))
+					}
+				})
+			}
+		}
+		goroutines.Wait()
+		for index := range granted {
+			seconds = append(seconds, time.Duration(granted[index].Load()).Seconds())
+		}
+	})
+	return seconds
+}
+
+func TestIdleCoreIsGrantedWithoutAWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(fixedCores(1))
+		for range 1000 {
+			require.Zero(t, scheduler.Acquire(Work{Cost: testCost}))
+		}
+	})
+}
+
+func TestGuaranteedShareFallsAsGoroutinesQueueUp(t *testing.T) {
+	appends := source{Work{Cost: testCost}, 100}
+	const expected = 1.0 / guaranteedDivisor * 12 / weightSum
+	require.InEpsilon(t, expected, measureGrants(t, fixedCores(0), appends)[0], 0.05)
+	require.InEpsilon(t, expected/10, measureGrants(t, fixedCores(-9), appends)[0], 0.05)
+}
+
+func TestTenantsGetEqualTimeWhateverTheirConnectionsAndCosts(t *testing.T) {
+	seconds := measureGrants(t, fixedCores(0),
+		source{Work{Tenant: "many", Cost: testCost}, 1000}, source{Work{Tenant: "few", Cost: testCost}, 4},
+		source{Work{Tenant: "costly", Cost: 8 * testCost}, 100})
+	require.InEpsilon(t, seconds[0], seconds[1], 0.05)
+	require.InEpsilon(t, seconds[0], seconds[2], 0.05)
+}
+
+// contendedCore is idle in every check but that of a new call, so that all work waits.
+type contendedCore struct{ checkTime atomic.Int64 }
+
+func (*contendedCore) CountAll() int { return 1 }
+
+func (c *contendedCore) CountIdle() int {
+	if now := time.Now().UnixNano(); c.checkTime.Swap(now) == now {
+		return 0
+	}
+	return 1
+}
+
+func TestClassesDivideIdleTimeByWeight(t *testing.T) {
+	appends, reads := source{Work{Class: Append, Cost: testCost}, 100}, source{Work{Class: Read, Cost: testCost}, 1000}
+	seconds := measureGrants(t, new(contendedCore), appends, reads)
+	require.InEpsilon(t, float64(weights[Append]/weights[Read]), seconds[0]/seconds[1], 0.05)
+	require.Greater(t, measureGrants(t, new(contendedCore), reads)[0], 1.0, "reads alone get all idle time")
+}
+
+// In the order of arrival, all work would be late soon after the start.
+func TestEachPolicyKeepsWorkTimelyUnderOverload(t *testing.T) {
+	const maxWait, workCount = 100 * time.Millisecond, 6000
+	const capacity = int64(time.Second / guaranteedDivisor * 12 / weightSum / testCost)
+	for policy, isTimely := range map[Policy]bool{Wait: false, Refuse: true, RefuseOldest: true, Defer: true} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := New(fixedCores(0))
+			var timelyCount, promptCount atomic.Int64
+			var goroutines sync.WaitGroup
+			for range workCount {
+				goroutines.Go(func() {
+					wait := scheduler.Acquire(Work{Cost: testCost, Policy: policy, MaxWait: maxWait})
+					if wait < maxWait {
+						timelyCount.Add(1)
+					}
+					if wait < maxWait/10 {
+						promptCount.Add(1)
+					}
+				})
+				time.Sleep(time.Second / workCount)
+			}
+			goroutines.Wait()
+			require.Equal(t, isTimely, timelyCount.Load() > capacity*2/3, "policy=%d timelyCount=%d", policy, timelyCount.Load())
+			require.Equal(t, policy == RefuseOldest, promptCount.Load() > capacity*2/3, "policy=%d", policy)
+		})
+	}
+}
