@@ -14,6 +14,9 @@ import (
 // sweepInterval fits twice in the heartbeat interval, so the sweep that follows a response can be skipped.
 const sweepInterval = weirv1.AppendHeartbeatInterval / 2
 
+// manyStreamsSweepInterval replaces sweepInterval while the node has many clients, which then allow seconds of silence.
+const manyStreamsSweepInterval = 10 * sweepInterval
+
 // noticeDelay collects the elections of one failover into few responses.
 const noticeDelay = 10 * time.Millisecond
 
@@ -74,27 +77,38 @@ func (h *heartbeatSweeper) hasManyStreams() bool {
 func (h *heartbeatSweeper) run(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
-	for {
+	for interval := sweepInterval; ; {
 		select {
 		case <-ticker.C:
-			h.wakeStreams(cpusched.Read, h.listDueStreams())
+			h.wakeStreams(cpusched.Read, h.listDueStreams(interval))
+			if next := h.selectSweepInterval(); next != interval {
+				interval = next
+				ticker.Reset(interval)
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
+func (h *heartbeatSweeper) selectSweepInterval() time.Duration {
+	if h.hasManyStreams() {
+		return manyStreamsSweepInterval
+	}
+	return sweepInterval
+}
+
 // listDueStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
 // heartbeat may be waiting behind them. The heartbeat of a revoked token ends its stream.
-func (h *heartbeatSweeper) listDueStreams() (due []*appendStream) {
+func (h *heartbeatSweeper) listDueStreams(interval time.Duration) (due []*appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for stream, silence := range h.silences {
 		if stream.hasResponded.Swap(false) {
 			*silence = 0
 		} else {
-			*silence += sweepInterval
-			if *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
+			*silence += interval
+			if *silence >= weirv1.IdleHeartbeatInterval-interval ||
 				stream.connection.GetHeldBytes() > 0 || stream.caller.CheckRevocation(stream.service.cluster.Catalog()) != nil {
 				due = append(due, stream)
 			}
