@@ -122,8 +122,8 @@ func (f *fixture) runAdminCommand(arguments ...string) string {
 	return output
 }
 
-func (f *fixture) createToken(name, grants string) credential {
-	secret := f.runAdminCommand("token", "create", name, "--grant", grants)
+func (f *fixture) createToken(name, grants string, flags ...string) credential {
+	secret := f.runAdminCommand(append([]string{"token", "create", name, "--grant", grants}, flags...)...)
 	f.secrets = append(f.secrets, secret)
 	return credential{token: secret}
 }

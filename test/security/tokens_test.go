@@ -151,7 +151,7 @@ func TestTokenCommands(t *testing.T) {
 	f := startFixture(t, 1)
 	tenantTokenPath := filepath.Join(t.TempDir(), "tenant.token")
 	require.NoError(t,
-		os.WriteFile(tenantTokenPath, []byte(f.createToken("tenant", "--rate-limit=500", "Append:pay.,monitor").token+"\r\n"), 0o600))
+		os.WriteFile(tenantTokenPath, []byte(f.createToken("tenant", "Append:pay.,monitor", "--rate-limit=500").token+"\r\n"), 0o600))
 	require.Equal(t, "TOKEN   GRANTS               RATE LIMIT\nadmin   admin                none\ntenant  append:pay.,monitor  500/s", f.runAdminCommand("token", "list"))
 	for expectedMessage, arguments := range map[string][]string{
 		`"tenant" lacks the admin`:   {"token", "list", "--token-file", tenantTokenPath},
