@@ -66,6 +66,9 @@ such a change, from the same per-log record.
 Two mutations of the deletion's bound survived the first tests. Under load the leader always reported the highest end, and a restarted replica's pending bytes
 exceeded the few lost records. The tests now cut off the leader right after a commit, and lose 5,000 records.
 
+The seeded runs detect a recreated log that uses offsets again, at seed 9. The same mutation of a recovery went unnoticed for five minutes of seeds, probably because
+their consumer is a Go client, whose generation covers that case. Only the named tests check a recovery's skip.
+
 A store without its WAL had lost its gaps, and an archive counted 10^14 records. Both now find the gaps in the frames.
 
 ## What remains

@@ -47,7 +47,7 @@ func (f fixture) requireRefusal(node *virtual.Node, offset uint64, expected weir
 func (f fixture) requireSuccessor(node *virtual.Node, formerEnd uint64) uint64 {
 	f.t.Helper()
 	f.createLog(node, testLog, 1)
-	f.requireRefusal(node, formerEnd, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
+	_ = f.requireRefusal(node, formerEnd, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
 	stream, err := node.Logs.Tail(f.newContext(callTimeout), &weirv1.TailRequest{Log: testLog, From: new(uint64(0))})
 	require.NoError(f.t, err)
 	_, err = stream.Recv()
@@ -85,7 +85,7 @@ func TestRecreatedNameContinuesAfterTheDeletedLog(t *testing.T) {
 		f.WaitUntilHealthy()
 		for _, node := range f.Nodes {
 			require.Equal(t, []string{"new 1", "new 2"}, listValues(f.readPage(node, 0).Records))
-			f.requireRefusal(node, 1, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
+			_ = f.requireRefusal(node, 1, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND)
 		}
 		_, err := f.NewClient("consumer").LookupKeyBefore(t.Context(), testLog, []byte("key"), 1, 0)
 		require.ErrorIs(t, err, client.ErrNotFound)

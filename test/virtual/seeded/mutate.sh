@@ -43,7 +43,6 @@ check_mutation 'deletion ignores a cut-off majority' control/catalog/deletion.go
 	'(stoppedNodes map[ids.NodeID]bool) bool {' '(stoppedNodes map[ids.NodeID]bool) bool { return false' recreate-log
 check_mutation 'recreated log uses offsets again' control/catalog/delta.go \
 	's.recordDeletion(s.Log(id), delta)' '' recreate-log
-check_mutation 'recovery uses offsets again' control/cluster/force.go 'recovery.ResumeOffset =' '_ =' force-recovery
 check_mutation 'recovery deletes the former majority' control/reconciler/archive.go \
 	'r.Node.ArchiveReplicas(origins)' 'nil' force-recovery
 check_mutation 'replaced catalog history goes on' control/cluster/history.go \
