@@ -95,8 +95,10 @@ func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T
 		for _, node := range f.Nodes {
 			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
 			require.NoError(t, err)
-			require.EqualValues(t, 2, page.FirstOffset)
 			require.Equal(t, []string{"later"}, listValues(page.Records))
+			require.Equal(t, []string{"later"}, listValues(f.readPage(node, 2).Records), "only offsets below 2 have expired")
+			_, err = node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog, From: new(uint64(1))})
+			requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, err)
 		}
 	})
 }
