@@ -25,3 +25,18 @@ func TestUnavailablePartitionHidesNoOtherOffset(t *testing.T) {
 		})
 	})
 }
+
+func TestGroupDeletionRemovesACursorThatWasNeverFetched(t *testing.T) {
+	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
+		first.service.config.ListPartitions = func(topic string) []*catalog.Log { return []*catalog.Log{{Name: topic + "-0"}} }
+		first.topic = "orders"
+		require.NoError(t, first.commitOffset(5))
+		first.topic = testTopic
+		cluster.setCursor(5)
+		require.NoError(t, first.sendLeave())
+		require.NoError(t, first.deleteGroup())
+		offset, err := first.fetchOffset()
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "unlisted-cursor", func(t require.TestingT) { require.EqualValues(t, noOffset, offset) })
+	})
+}
