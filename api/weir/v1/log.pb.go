@@ -1448,7 +1448,9 @@ type Cursor struct {
 	// Changes with every update, even one to the same offset. It is 0 if the last update was below cluster version 3.
 	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	// See SetCursorRequest.
-	Metadata      string `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata string `protobuf:"bytes,6,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The offset of the next record if the log has skipped the offsets from offset up to it, and otherwise 0.
+	GapEndOffset  uint64 `protobuf:"varint,7,opt,name=gap_end_offset,json=gapEndOffset,proto3" json:"gap_end_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1525,13 @@ func (x *Cursor) GetMetadata() string {
 		return x.Metadata
 	}
 	return ""
+}
+
+func (x *Cursor) GetGapEndOffset() uint64 {
+	if x != nil {
+		return x.GapEndOffset
+	}
+	return 0
 }
 
 type SetCursorRequest struct {
@@ -2588,7 +2597,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
 	"\x0e_before_offset\"D\n" +
 	"\x11LookupKeyResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\xbe\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\xe4\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
@@ -2596,7 +2605,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"lagRecords\x12/\n" +
 	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x1a\n" +
-	"\bmetadata\x18\x06 \x01(\tR\bmetadata\"\xbc\x02\n" +
+	"\bmetadata\x18\x06 \x01(\tR\bmetadata\x12$\n" +
+	"\x0egap_end_offset\x18\a \x01(\x04R\fgapEndOffset\"\xbc\x02\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -117,10 +117,14 @@ func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Curso
 	if err := set.InspectReplica(ctx, log, true, func(r *replica.Replica) {
 		position := r.Position()
 		for name, offset := range r.Cursors() {
-			cursors = append(cursors, &weirv1.Cursor{
+			cursor := &weirv1.Cursor{
 				Name: name, Offset: offset, LagRecords: position.Gaps.CountRecords(offset, position.NextOffset),
 				RecoveryGeneration: generation, Revision: r.CursorRevision(name), Metadata: r.CursorMetadata(name),
-			})
+			}
+			if gapEnd := position.Gaps.Skip(offset); gapEnd != offset {
+				cursor.GapEndOffset = gapEnd
+			}
+			cursors = append(cursors, cursor)
 		}
 	}); err != nil {
 		return nil, err

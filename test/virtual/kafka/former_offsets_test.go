@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -60,5 +61,28 @@ func TestOffsetOfAFormerTopicContinuesAtTheFirstRecord(t *testing.T) {
 		for offset := range int64(2) {
 			require.Equal(t, []string{"new 1", "new 2"}, b.fetchValues(offset, -1), "offset=%d", offset)
 		}
+	})
+}
+
+// Sarama compares a group's offset with the partition's earliest, and by default skips to the end if it is lower.
+func TestGroupOffsetBeforeAGapIsNotBelowTheEarliestOffset(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := connectBroker(t, c, leader)
+		appendValues(c, leader, "old")
+		requireCode(t, nil, b.deleteTopic(topicName))
+		requireCode(t, nil, b.createTopic(topicName, 1, 3))
+		leader = c.FindLeader(topicName)
+		b = connectBroker(t, c, leader)
+		sender := c.NewKafkaClient("consumer")
+		requireCode(t, nil, commitOffset(t, sender, 0, -1))
+		requireEarliestOffset := func() {
+			const earliestTimestamp = -2
+			response, err := (&kmsg.OffsetFetchRequest{Group: "ledger"}).RequestWith(t.Context(), sender)
+			require.NoError(t, err)
+			require.Equal(t, b.listOffset(topicName, earliestTimestamp).Offset, response.Topics[0].Partitions[0].Offset)
+		}
+		requireEarliestOffset()
+		appendValues(c, leader, "new")
+		requireEarliestOffset()
 	})
 }

@@ -32,8 +32,8 @@ type partitionCursor struct {
 	metadata string
 	// recoveryGeneration names the history to which offset belongs.
 	recoveryGeneration uint32
-	// revision is that of a fetched cursor; see weirv1.Cursor.
-	revision uint64
+	// revision and gapEndOffset are those of a fetched cursor; see weirv1.Cursor.
+	revision, gapEndOffset uint64
 	// fencingToken is 0, which is never current, until the log's leader has refused an update.
 	fencingToken uint64
 	isUpdated    bool
@@ -116,6 +116,7 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 			cursor.offset = new(stored.Offset)
 			cursor.recoveryGeneration = stored.RecoveryGeneration
 			cursor.revision = stored.Revision
+			cursor.gapEndOffset = stored.GapEndOffset
 			cursor.metadata = stored.Metadata
 		}
 		return err

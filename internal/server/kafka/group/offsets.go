@@ -282,7 +282,8 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 		Partition: partition, Offset: noOffset, LeaderEpoch: epoch.Unknown, Metadata: new(""), ErrorCode: GetErrorCode(err),
 	}
 	if err == nil && cursor.offset != nil {
-		result.Offset = int64(*cursor.offset)
+		// The start of a gap may be below the partition's earliest offset, which makes Sarama skip to the end.
+		result.Offset = int64(max(*cursor.offset, cursor.gapEndOffset))
 		result.Metadata = &cursor.metadata
 		result.LeaderEpoch = epoch.EncodeHistory(cursor.recoveryGeneration)
 	}
