@@ -264,8 +264,7 @@ func TestKeyFilterSavesTheReadOfABucket(t *testing.T) {
 	sealed := s.segments[0]
 	data, err := vfs.ReadFile(fs, sealed.sealed.path)
 	require.NoError(t, err)
-	_, filterEnd, err := sealed.findSection(filterSection)
-	require.NoError(t, err)
+	_, filterEnd := sealed.findSection(data, filterSection)
 	require.NoError(t, sealed.sealed.writeAt(make([]byte, uint64(len(data))-filterEnd), filterEnd))
 	var errorCount int
 	for number := range 1000 {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -95,37 +96,55 @@ func (n segmentName) encodeSealedIndex(x *index) ([]byte, error) {
 
 func (s *segment) newSectionError(section int) error {
 	// The file will be rebuilt.
-	s.sectionTable.Store(nil)
+	s.sealedPrefix.Store(nil)
 	return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section)
 }
 
-// findSection returns the unverified file offsets of a section.
-func (s *segment) findSection(section int) (low, high uint64, err error) {
-	table := s.sectionTable.Load()
-	if table == nil {
-		table = new([sectionTableSize]byte)
-		if data, err := s.sealed.readAt(table[:], 0); err != nil {
-			return 0, 0, err
-		} else if len(data) < sectionTableSize {
-			return 0, 0, s.newSectionError(section)
-		}
-		s.sectionTable.Store(table)
+// loadPrefix returns the unverified beginning of the sealed index: the table and, if they share its disk block, the descriptor
+// and the key filter.
+func (s *segment) loadPrefix() ([]byte, error) {
+	if prefix := s.sealedPrefix.Load(); prefix != nil {
+		return *prefix, nil
 	}
-	bounds := table[4*(section-s.getFirstSection()):]
-	return uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:])), nil
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	data, err := s.sealed.readAt(buffer.resize(vfs.BlockBytes), 0)
+	if err != nil {
+		return nil, err
+	} else if len(data) < sectionTableSize {
+		return nil, s.newSectionError(s.getFirstSection())
+	}
+	sizeBytes := uint64(sectionTableSize)
+	if bucketsStart, _ := s.findSection(data, 0); bucketsStart <= uint64(len(data)) {
+		sizeBytes = max(sizeBytes, bucketsStart)
+	}
+	prefix := slices.Clone(data[:sizeBytes])
+	s.sealedPrefix.Store(&prefix)
+	return prefix, nil
+}
+
+// findSection returns the file offsets that the table in prefix has for a section.
+func (n segmentName) findSection(prefix []byte, section int) (low, high uint64) {
+	bounds := prefix[4*(section-n.getFirstSection()):]
+	return uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:]))
 }
 
 // readSectionBody returns the verified content of a section, in buffer.
 func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
-	low, high, err := s.findSection(section)
+	data, err := s.loadPrefix()
 	if err != nil {
 		return nil, err
 	}
+	low, high := s.findSection(data, section)
 	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
 	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
 		return nil, s.newSectionError(section)
 	}
-	data, err := s.sealed.readAt(buffer.resize(high-low), low)
+	if high <= uint64(len(data)) {
+		data = append(buffer.resize(0), data[low:high]...)
+	} else {
+		data, err = s.sealed.readAt(buffer.resize(high-low), low)
+	}
 	if err != nil {
 		return nil, err
 	} else if uint64(len(data)) < high-low {
@@ -161,8 +180,11 @@ func (s *segment) isKeyFiltered(end Position, keyHash uint32, buffer *scratchBuf
 	if !s.salt.hasVersion2() {
 		return false, nil
 	}
-	if _, high, err := s.findSection(filterSection); err != nil || high > vfs.BlockBytes {
+	prefix, err := s.loadPrefix()
+	if err != nil {
 		return false, err
+	} else if _, high := s.findSection(prefix, filterSection); high > uint64(len(prefix)) {
+		return false, nil
 	}
 	filter, err := s.readSectionBody(end, filterSection, buffer)
 	return err == nil && !mayContainKey(filter, keyHash), err

@@ -66,8 +66,8 @@ type segment struct {
 	// recent indexes the frames from recentStart to end, which the block file does not cover.
 	recent      index
 	recentStart Position
-	// sectionTable caches the beginning of the sealed index, and earlierStarts the block starts before Store.marks.
-	sectionTable  atomic.Pointer[[sectionTableSize]byte]
+	// sealedPrefix caches the beginning of the sealed index, and earlierStarts the block starts before Store.marks.
+	sealedPrefix  atomic.Pointer[[]byte]
 	earlierStarts atomic.Pointer[[]Position]
 	// rebuilt is nil once a file covers its frames. rebuildMutex is held by the lookup that builds it.
 	rebuilt      atomic.Pointer[rebuiltIndex]

@@ -277,6 +277,7 @@ func (s *Store) seal(closed segmentVersion) {
 	s.mutex.Unlock()
 	if err == nil {
 		closed.rebuilt.Store(nil)
+		closed.sealedPrefix.Store(nil)
 	}
 }
 
