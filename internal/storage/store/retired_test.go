@@ -159,6 +159,11 @@ func TestRepairRestoresMissingFilesUnderTheirNames(t *testing.T) {
 			// Only the manifest has the names of converted files.
 			if hasManifest || !isConverted {
 				require.Equal(t, expected, listSegmentFiles(fs))
+				for _, fileName := range expected {
+					before, _ := original.Stat(filepath.Join(testPath, fileName))
+					after, _ := fs.Stat(filepath.Join(testPath, fileName))
+					require.LessOrEqual(t, after.Size, vfs.AlignUp(before.Size), fileName)
+				}
 			}
 		}
 	}

@@ -99,8 +99,7 @@ func (v view) copyFrames(ctx context.Context, class iosched.Class, name segmentN
 	return destination.sync()
 }
 
-// installCopy makes the file at path the segment called name, unless v has changed. If that begins inside v, the file of v
-// keeps the later frames, for its current readers.
+// installCopy makes the file at path the segment called name, unless v has changed.
 func (s *Store) installCopy(v view, name segmentName, path string) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -122,8 +121,12 @@ func (s *Store) installCopy(v view, name segmentName, path string) error {
 		return errors.Join(err, copied.remove())
 	}
 	s.publishCopy(original, copied)
-	if err := s.directory.syncRenames(); err != nil || name.start != v.start {
+	if err := s.directory.syncRenames(); err != nil {
 		return err
+	} else if name.start != v.start && name.salt == v.salt {
+		return nil // Current readers need the later frames of a cut file, which the next trim removes.
+	} else if name.start != v.start {
+		return original.data.shrink(name.start.Byte - v.start.Byte)
 	}
 	err = original.remove()
 	s.retireSegments()
