@@ -150,7 +150,12 @@ func (s *Store) retireSegments() {
 	if s.retired.isEmpty() {
 		s.retired.first = getEntryExtent(entries[0])
 	}
-	s.segments = slices.Clone(s.segments[len(views):])
+	// A conversion retires one segment at a time, so a copy for each would take quadratic time.
+	clear(s.segments[:len(views)])
+	s.segments = s.segments[len(views):]
+	if len(s.segments) == residentSegmentCount {
+		s.segments = slices.Clone(s.segments)
+	}
 	for _, v := range views {
 		v.releaseHandles()
 		if v.isDamaged || s.needsSeal(v.segment) {

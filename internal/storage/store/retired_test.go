@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -160,9 +161,9 @@ func TestRepairRestoresMissingFilesUnderTheirNames(t *testing.T) {
 			if hasManifest || !isConverted {
 				require.Equal(t, expected, listSegmentFiles(fs))
 				for _, fileName := range expected {
-					before, _ := original.Stat(filepath.Join(testPath, fileName))
-					after, _ := fs.Stat(filepath.Join(testPath, fileName))
-					require.LessOrEqual(t, after.Size, vfs.AlignUp(before.Size), fileName)
+					before, _ := vfs.ReadFile(original, filepath.Join(testPath, fileName))
+					after, _ := vfs.ReadFile(fs, filepath.Join(testPath, fileName))
+					require.Equal(t, bytes.TrimRight(before, "\x00"), bytes.TrimRight(after, "\x00"), fileName)
 				}
 			}
 		}
