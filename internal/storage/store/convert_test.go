@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,6 +77,21 @@ func TestConversionSurvivesAPowerLossBeforeEveryOperation(t *testing.T) {
 			requireIntactFrames(t, recovered, Extent{End: m.getEnd()})
 		}
 	}
+}
+
+// A file system may make a removal durable before an earlier rename.
+func TestConversionRemovesTheOriginalOnceTheNewNameIsDurable(t *testing.T) {
+	_, s := createKeyedStore(t, unmaskedFormat, "a")
+	fs, originalPath := s.directory.options.FS.(*vfs.MemFS), s.segments[0].data.path
+	var durableNames []string
+	fs.SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OpRemove && path == originalPath {
+			durableNames = listFiles(t, fs.CrashClone(nil))
+		}
+		return nil
+	})
+	convertAll(t, s)
+	require.Contains(t, durableNames, filepath.Base(s.segments[0].data.path))
 }
 
 func TestFailedConversionChangesNothing(t *testing.T) {

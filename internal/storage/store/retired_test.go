@@ -170,6 +170,17 @@ func TestRepairRestoresMissingFilesUnderTheirNames(t *testing.T) {
 	}
 }
 
+func TestRepairOfARetiredSegmentIsSynced(t *testing.T) {
+	fs, m, s := createHistory(t)
+	damaged, err := s.getViewAt(m.positions[60], m.getEnd())
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(fs.FlipBit(damaged.data.path, 200), fs.SyncAll(testPath)))
+	repairAll(t, m, s)
+	settleStore(t, s)
+	_, s = openStore(t, fs.CrashClone(nil), s.Extent())
+	m.requireReads(t, s, s.Extent())
+}
+
 func TestLostIndexesOfRetiredSegmentsAreWrittenAgain(t *testing.T) {
 	fs, m, s := createHistory(t)
 	readIndexes := func() map[string][]byte {
