@@ -148,7 +148,7 @@ func (x *Header) GetValue() []byte {
 // StoredRecord is a record together with its position in the log.
 type StoredRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Offsets are dense and start at 0.
+	// Offsets are consecutive from 0, except that a recreated name and a forced recovery skip those used before.
 	Offset  uint64    `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Key     []byte    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value   []byte    `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
@@ -394,7 +394,7 @@ type AppendRequest struct {
 	Records []*Record              `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// If set, a repeat within the log's idempotency window returns the original offset and stores nothing.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// If set, the append succeeds only if its first record gets this offset.
+	// If set, the append succeeds only if the log ends at this offset.
 	ExpectedOffset *uint64 `protobuf:"varint,4,opt,name=expected_offset,json=expectedOffset,proto3,oneof" json:"expected_offset,omitempty"`
 	// Optional.
 	Producer *Producer `protobuf:"bytes,5,opt,name=producer,proto3" json:"producer,omitempty"`
@@ -1079,7 +1079,7 @@ type ReadResponse struct {
 	Records []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The from value that continues this read.
 	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	// The offset that the next appended record will get.
+	// The offset after the last record, or 0 if the log never had one.
 	EndOffset uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The lowest offset that retention has kept.
 	FirstOffset uint64 `protobuf:"varint,4,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
