@@ -238,7 +238,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
-- [imports-2: the export of an intact archive without a WAL exits with status 1 (open)](bug-imports-2-false-export-error.md)
+- [imports-2: the export of an intact archive without a WAL exits with status 1](bug-imports-2-false-export-error.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)

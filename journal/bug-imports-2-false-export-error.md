@@ -1,4 +1,7 @@
-# imports-2: the export of an intact archive without a WAL exits with status 1 (open)
+# imports-2: the export of an intact archive without a WAL exits with status 1
+
+The store now records its first offset in its manifest, and marks the end of its frames in a reused file. This file describes the time before
+the [masked format](foreign-content.md).
 
 - **Found by** the independent test of the fix of [archive-gaps](bug-archive-gaps-silent-export.md), in one run: a log with retention, a clean stop and a removed WAL.
   The independent test of archives and recoveries confirmed both causes.

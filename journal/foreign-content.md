@@ -22,7 +22,7 @@ On the old format, both halves of the sweep have the same files. No case with pe
 The first run on the new format failed 16 cases because of the test: it had stopped three of the catalog's five voters.
 
 The mask has one gap, found by reading and then added to the sweep. A forced recovery seals the open segment, and the older history's next frame has the
-seal's salt, position and predecessor. The store therefore also refuses a frame that ends beyond its segment's last offset.
+seal's salt, position and predecessor. The store therefore also refuses a frame that ends beyond its segment's last offset. Without that check, four cases serve the older record.
 
 ## What was deleted, and what stays
 

@@ -23,6 +23,8 @@ type StoredOffsets struct {
 	Store uint64
 	// Extent is that of the same store.
 	Extent store.Extent
+	// Trimmed is the offset below which the files show that retention has removed all records.
+	Trimmed uint64
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
 	// IsSoleVoter means that the replica is its own quorum, so no other leader can have replaced its durable entries.
@@ -31,13 +33,14 @@ type StoredOffsets struct {
 	Stopped *StoppedReplica
 }
 
-// FindUnverifiedStart returns the store's first offset if neither a replica's state nor the retention of settings at
-// now explains why it has no earlier records, and otherwise 0. The files of those records may have been lost.
+// FindUnverifiedStart returns the store's first offset if neither a replica's state, nor a recorded trim, nor the
+// retention of settings at now explains why it has no earlier records, and otherwise 0.
+// The files of those records may have been lost.
 func (o StoredOffsets) FindUnverifiedStart(settings catalog.Settings, now time.Time) uint64 {
 	start := o.Extent.Start
 	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
 	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
-	if o.Replica > 0 || isBeyondSize || isBeyondAge {
+	if o.Replica > 0 || o.Trimmed >= start.Offset || isBeyondSize || isBeyondAge {
 		return 0
 	}
 	return start.Offset
@@ -67,6 +70,9 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	}
 	offsets.Extent, err = n.engine.FindStoredExtent(log)
 	offsets.Store = offsets.Extent.End.Offset
+	if offsets.Replica == 0 && offsets.Extent.Start.Offset > 0 {
+		offsets.Trimmed = n.engine.FindTrimmedOffset(log)
+	}
 	return offsets, err
 }
 

@@ -21,6 +21,11 @@ func TestRetentionOrAReplicaExplainsTheStartOfAStore(t *testing.T) {
 	} {
 		require.Equal(t, expected, offsets.FindUnverifiedStart(settings, now), "settings=%+v", settings)
 	}
+	for trimmedOffset, expected := range map[uint64]uint64{6: 7, 7: 0} {
+		trimmed := offsets
+		trimmed.Trimmed = trimmedOffset
+		require.Equal(t, expected, trimmed.FindUnverifiedStart(catalog.Settings{}, now), "trimmedOffset=%d", trimmedOffset)
+	}
 	offsets.Replica = 9
 	require.Zero(t, offsets.FindUnverifiedStart(catalog.Settings{}, now))
 }

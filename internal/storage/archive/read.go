@@ -78,22 +78,46 @@ func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) 
 	}
 	firstOffset, _ := manifest.ComputeOffsets()
 	gapStart := max(from, manifest.SharedOffset)
-	// Without the WAL, a lost first segment cannot be distinguished from a trimmed one.
 	replayed, hasReplayed := manifest.Extents[store.ReplayedGeneration]
-	isStartConfirmed := !hasReplayed || replayed.End.Byte > 0
+	hasWAL := !hasReplayed || replayed.End.Byte > 0
 	for generation, extent := range manifest.Extents {
-		if extent.End.Offset <= gapEnd {
+		isFirstStore := !isRunGeneration(generation) && gapEnd == firstOffset && extent.Start.Offset == firstOffset
+		switch {
+		case extent.End.Offset <= gapEnd:
 			gapStart = max(gapStart, extent.End.Offset)
-		} else if isStartConfirmed && !isRunGeneration(generation) &&
-			gapEnd == firstOffset && extent.Start.Offset == firstOffset {
+		case isFirstStore && hasWAL:
 			return 0, nil // Retention has removed the earlier offsets.
 		}
+	}
+	if !hasWAL && gapStart < gapEnd {
+		trimmedOffset, err := d.readTrimmedOffset(id, &manifest)
+		if err != nil {
+			return 0, err
+		}
+		gapStart = max(gapStart, min(trimmedOffset, gapEnd))
 	}
 	return gapEnd - gapStart, nil
 }
 
+// readTrimmedOffset returns the offset below which the stores of the archive id know that retention has removed all records.
+func (d *Directory) readTrimmedOffset(id string, manifest *Manifest) (trimmedOffset uint64, err error) {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	stores, err := d.openStores(id)
+	if err != nil {
+		return 0, err
+	}
+	defer stores.Close()
+	for generation := range manifest.Extents {
+		if offset, isKnown := stores.ReadFirstOffset(store.Name{Log: manifest.Log, Generation: generation}); isKnown {
+			trimmedOffset = max(trimmedOffset, offset)
+		}
+	}
+	return trimmedOffset, nil
+}
+
 // HasUnreadableTail reports whether the files of the archive id have data after its last record, unless the WAL has
-// confirmed that end. The data may be damaged records, a torn write or the old content of a reused file.
+// confirmed that end. The data may be damaged records or a torn write.
 func (d *Directory) HasUnreadableTail(id string) (bool, error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()

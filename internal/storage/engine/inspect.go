@@ -6,6 +6,8 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
@@ -71,6 +73,22 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 		return nil
 	})
 	return extent, err
+}
+
+// FindTrimmedOffset returns an offset below which the files of log id show that retention has removed all records. The log
+// need not be open, and needs no checkpoint. It blocks on disk.
+func (e *Engine) FindTrimmedOffset(id ids.LogID) (trimmedOffset uint64) {
+	generations := slices.Collect(maps.Keys(e.directory.ListStores(id)))
+	// A log that is not open has no further store.
+	_ = e.receive(id, func(log *appliedLog) error {
+		generations = append(generations, log.getImportStore().Name().Generation)
+		return nil
+	})
+	for _, generation := range generations {
+		offset, _ := e.directory.ReadFirstOffset(store.Name{Log: id, Generation: generation})
+		trimmedOffset = max(trimmedOffset, offset)
+	}
+	return trimmedOffset
 }
 
 // exportClosed is Export for a log that is not open.

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,11 +14,13 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
-// writeUnsyncedStore returns a store without a WAL whose file names are durable and whose tail is not, and its frames.
-func writeUnsyncedStore(t *testing.T, segmentBytes uint64, finalSteps ...func(*store.Store)) (fs *vfs.MemFS, frames [][]byte) {
+// writeUnsyncedStore returns a store without a WAL whose file names are durable and whose tail is not, and its frames
+// without their hashes, which a file may mask.
+func writeUnsyncedStore(
+	t *testing.T, isUpgraded bool, segmentBytes uint64, finalSteps ...func(*store.Store),
+) (fs *vfs.MemFS, frames [][]byte) {
 	fs = vfs.NewMemFS()
 	directory, err := store.OpenDirectory(store.Options{FS: fs, Path: storePath, SegmentBytes: segmentBytes, BufferBytes: 1 << 20})
 	require.NoError(t, err)
@@ -27,13 +28,24 @@ func writeUnsyncedStore(t *testing.T, segmentBytes uint64, finalSteps ...func(*s
 	written, err := directory.Open(store.Name{Log: testLog}, store.Extent{})
 	require.NoError(t, err)
 	defer written.Close()
+	var segmentStart store.Position
 	for offset := range 100 {
-		start := written.Extent().End
-		records := record.Append(nil, record.Record{Value: slices.Repeat([]byte{byte(offset + 1)}, 200)})
-		frame, _ := store.AppendFrame(nil, start, store.Batch{RecordCount: 1, Records: records})
-		_, err := written.Write(store.Chunk{Start: start, Frames: frame})
+		chunk := store.Chunk{Start: written.Extent().End}
+		end := chunk.Start
+		if isUpgraded && (offset == 0 || end.Byte-segmentStart.Byte >= segmentBytes) {
+			segmentStart = end
+			chunk.Frames, end = store.AppendHeaderFrame(nil, store.SegmentID{Log: testLog, Start: end}, store.Progress{})
+		}
+		frameIndex := len(chunk.Frames)
+		batch := store.Batch{RecordCount: 1, Records: record.Append(nil, record.Record{Value: slices.Repeat([]byte{byte(offset + 1)}, 200)})}
+		if isUpgraded {
+			chunk.Frames, _ = store.AppendRecordsFrame(chunk.Frames, end, batch, store.Progress{})
+		} else {
+			chunk.Frames, _ = store.AppendFrame(nil, end, batch)
+		}
+		_, err := written.Write(chunk)
 		require.NoError(t, err)
-		frames = append(frames, frame)
+		frames = append(frames, chunk.Frames[frameIndex+8:])
 		if offset == 10 {
 			require.NoError(t, written.Sync())
 		}
@@ -48,7 +60,7 @@ func writeUnsyncedStore(t *testing.T, segmentBytes uint64, finalSteps ...func(*s
 func TestArchiveOfATornStoreReturnsEveryIntactRecord(t *testing.T) {
 	for name, segmentBytes := range map[string]uint64{"one segment": 1 << 20, "three segments": 8192} {
 		t.Run(name, func(t *testing.T) {
-			unsynced, frames := writeUnsyncedStore(t, segmentBytes)
+			unsynced, frames := writeUnsyncedStore(t, !isLegacyRun, segmentBytes)
 			for seed := range uint64(20) {
 				fs := unsynced.CrashClone(rand.New(rand.NewPCG(seed, 0)))
 				content := slices.Concat(slices.Collect(maps.Values(readStoreFiles(t, fs)))...)
@@ -78,8 +90,8 @@ func TestArchiveOfATornStoreReturnsEveryIntactRecord(t *testing.T) {
 }
 
 func TestArchiveWithoutAWALCountsTheOffsetsOfALostFirstSegment(t *testing.T) {
-	fs, _ := writeUnsyncedStore(t, 8192)
-	require.NoError(t, fs.Remove(fmt.Sprintf("%s/%x-0-0-0-0-0.seg", storePath, uint64(testLog))))
+	fs, _ := writeUnsyncedStore(t, !isLegacyRun, 8192)
+	require.NoError(t, fs.Remove(listSegments(t, fs)[0]))
 	archives, err := archive.OpenDirectory(fs, "/archives")
 	require.NoError(t, err)
 	require.NoError(t, archives.Create(archive.Origin{Log: testLog, SharedOffset: 10}, startNode(t, fs).Engine))
@@ -92,14 +104,27 @@ func TestArchiveWithoutAWALCountsTheOffsetsOfALostFirstSegment(t *testing.T) {
 }
 
 func TestArchiveWithoutAWALReportsNoTrimmedOffsetAsMissing(t *testing.T) {
-	fs, _ := writeUnsyncedStore(t, 8192, func(written *store.Store) {
-		require.NoError(t, written.Sync())
-		require.NoError(t, written.RemoveBefore(written.PlanTrim(50)))
-	})
-	archives, err := archive.OpenDirectory(fs, "/archives")
-	require.NoError(t, err)
-	require.NoError(t, archives.Create(archive.Origin{Log: testLog}, startNode(t, fs).Engine))
-	missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "imports-2", func(t require.TestingT) { require.Zero(t, missingCount) })
+	for _, losesSegment := range []bool{false, true} {
+		var trimmedOffset uint64
+		fs, _ := writeUnsyncedStore(t, true, 8192, func(written *store.Store) {
+			require.NoError(t, written.Sync())
+			require.NoError(t, written.RemoveBefore(written.PlanTrim(50)))
+			trimmedOffset = written.Extent().Start.Offset
+		})
+		require.Positive(t, trimmedOffset)
+		if losesSegment {
+			require.NoError(t, fs.Remove(listSegments(t, fs)[0]))
+		}
+		n := startNode(t, fs)
+		require.Equal(t, trimmedOffset, n.FindTrimmedOffset(testLog))
+		archives, err := archive.OpenDirectory(fs, "/archives")
+		require.NoError(t, err)
+		require.NoError(t, archives.Create(archive.Origin{Log: testLog}, n.Engine))
+		records, err := archives.ReadRecords(archive.FormatID(testLog, 0), 0)
+		require.NoError(t, err)
+		missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
+		require.NoError(t, err)
+		require.Equal(t, records[0].Offset-trimmedOffset, missingCount)
+		require.Equal(t, losesSegment, missingCount > 0)
+	}
 }
