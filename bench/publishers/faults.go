@@ -5,8 +5,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,8 +16,9 @@ import (
 )
 
 const (
-	zoneCount = 3
-	powerLoss = "power-loss"
+	zoneCount   = 3
+	exitTimeout = 300 * time.Millisecond
+	powerLoss   = "power-loss"
 )
 
 // nodeAction changes the state of one node.
@@ -65,8 +68,13 @@ func clearFaults(ctx context.Context, t *trial, node *devcluster.Node) error {
 
 func cutPower(ctx context.Context, t *trial, node *devcluster.Node) error {
 	err := t.runFaultCommand(ctx, node, powerLoss)
-	node.Kill()
-	return err
+	select {
+	case <-node.Exited(): // It may have exited before its answer.
+	case <-time.After(exitTimeout):
+		fmt.Printf("%s is killed, and keeps its unsynced writes: %.100v\n", node.Name, err)
+		node.Kill()
+	}
+	return nil
 }
 
 func (t *trial) runFaultCommand(ctx context.Context, node *devcluster.Node, arguments ...string) error {

@@ -61,6 +61,9 @@ func (t *trial) printReport(result *loadgen.Result, usage []nodeUsage) {
 		peak.descriptorCount = max(peak.descriptorCount, sample.descriptorCount)
 	}
 	for _, step := range result.Steps {
+		if step.Offered == 0 {
+			break // The ramp has stopped.
+		}
 		fmt.Printf("%d/s for %.0f s: goodput %.0f/s, missed %d, p50 %.1f ms, p99 %.1f ms, max %.0f ms\n",
 			step.Rate, step.DurationSeconds, float64(step.Acknowledged)/step.DurationSeconds, step.CountMissed(),
 			step.P50Ms, step.P99Ms, step.MaxMs)

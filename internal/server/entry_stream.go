@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 )
 
 const (
@@ -33,16 +34,17 @@ var (
 		"the node forwards streamed appends only from cluster version %d on", ids.ClusterVersion4)
 )
 
-// isEntryStream decides on the weirv1.EntryHeader of a new stream. Clients that start together have one stream each
-// until they get this answer, so the node counts as if it had its share of them.
+// isEntryStream decides on the weirv1.EntryHeader of a new stream. Clients that start together have one connection
+// each until they get this answer, so the node counts as if it had its share of them. That includes those that wait for
+// their handshakes, behind which the further connections of a direct client would queue.
 func (s *logService) isEntryStream(ctx context.Context) bool {
 	values := metadata.ValueFromIncomingContext(ctx, weirv1.EntryHeader)
 	if !slices.Contains(values, weirv1.EntryOptional) {
 		return slices.Contains(values, weirv1.EntryRequired)
 	}
 	state := s.cluster.Catalog()
-	return state.ClusterVersion() >= ids.ClusterVersion4 &&
-		s.heartbeats.streamCount.Load()*int64(len(state.NodeIDs())) >= maxDirectClients
+	clientCount := int(s.heartbeats.streamCount.Load()) + connlimit.FindConnection(ctx).CountAnonymousConnections()
+	return state.ClusterVersion() >= ids.ClusterVersion4 && clientCount*len(state.NodeIDs()) >= maxDirectClients
 }
 
 // resolveName gives request the ID of the log that it names, and queues the log's route for the client.

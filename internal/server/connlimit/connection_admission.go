@@ -32,6 +32,13 @@ func (l *Listener) removeConnection(connection *Connection) {
 	l.anonymous.Remove(connection.anonymousElement) // A second removal does nothing.
 }
 
+// CountAnonymousConnections returns how many connections of c's listener have made no authenticated call yet.
+func (c *Connection) CountAnonymousConnections() int {
+	c.limiter.mutex.Lock()
+	defer c.limiter.mutex.Unlock()
+	return c.limiter.anonymous.Len()
+}
+
 func (l *Listener) listConnections() []*Connection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

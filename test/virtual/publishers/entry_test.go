@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -69,7 +70,8 @@ func TestLeaderChecksTheTokenOfAForwardedAppend(t *testing.T) {
 		})
 		require.NoError(t, err)
 		leader := c.FindLeader(testLog)
-		entry := c.ListOthers(leader)[0]
+		followers := c.ListOthers(leader)
+		entry := followers[len(followers)-1] // The catalog's leader is the first node.
 		publisher := newClientOf(c, entry, client.WithToken(token.Secret))
 		_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("allowed"))
 		require.NoError(t, err)
@@ -78,15 +80,19 @@ func TestLeaderChecksTheTokenOfAForwardedAppend(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrPermissionDenied, log)
 		}
 
-		// The entry node keeps its stream to the leader, and does not learn of the revocation.
-		c.Network.SetLinks([]string{entry.Name}, virtual.ListNames(c.ListOthers(entry, leader)...), network.Conditions{IsDropping: true})
-		c.Network.SetLinks([]string{publisherHost}, virtual.ListNames(c.ListOthers(entry)...), network.Conditions{IsDropping: true})
-		time.Sleep(2 * time.Second)
-		_, err = leader.Admin.RevokeToken(t.Context(), &weirv1.RevokeTokenRequest{Name: "publisher"})
-		require.NoError(t, err)
+		// The entry node learns of the revocation only after it has forwarded the next append.
+		for _, other := range c.ListOthers(entry) {
+			c.Network.SetLink(other.Name, entry.Name, network.Conditions{Delay: 200 * time.Millisecond})
+		}
+		go func() {
+			_, err := leader.Admin.RevokeToken(t.Context(), &weirv1.RevokeTokenRequest{Name: "publisher"})
+			assert.NoError(t, err)
+		}()
+		time.Sleep(100 * time.Millisecond)
 		_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("revoked"))
-		require.Error(t, err)
+		require.ErrorIs(t, err, client.ErrUnauthenticated)
 		c.Network.Heal()
+		time.Sleep(2 * time.Second)
 		require.Equal(t, []string{"allowed"}, listValues(t, c, testLog))
 	})
 }

@@ -4,12 +4,14 @@ package publishers
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -93,6 +95,32 @@ func checkZoneFault(t *testing.T, c *virtual.Cluster, fail func(*virtual.Cluster
 	}
 	result := waitForResult()
 	require.Zero(t, result.CountMissed(), result.FirstError)
+}
+
+// The nodes compute the handshakes one after another, and the first to finish must not be told to open more.
+func TestPublishersThatStartTogetherOpenOneConnectionEach(t *testing.T) {
+	virtual.Run(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
+		for _, node := range c.Nodes {
+			node.Stop()
+			node.ThreadCount = 1
+			node.HasLimitedCPU = true
+			node.Start()
+		}
+		c.WaitUntilHealthy()
+		c.CreateLogs(3, testLog)
+		var meter trafficMeter
+		dialer := meter.newDialer(c)
+		var publishers sync.WaitGroup
+		for range publisherCount {
+			publisher := c.NewClient(publisherHost, dialer)
+			publishers.Go(func() {
+				_, err := publisher.Append(t.Context(), testLog, client.Record{})
+				assert.NoError(t, err)
+			})
+		}
+		publishers.Wait()
+		require.EqualValues(t, publisherCount, meter.connectionCount.Load())
+	})
 }
 
 func TestRestartOfAllPublishersCostsOneConnectionEach(t *testing.T) {
