@@ -82,3 +82,20 @@ func BenchmarkLongHistory(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkSealedIndex encodes the index of a segment with the most keys.
+func BenchmarkSealedIndex(b *testing.B) {
+	x := &index{starts: []Position{{}}}
+	for number := range maxSegmentKeys {
+		x.keys = append(x.keys, keyEntry(hashKey(getTestKey(number)))<<32)
+	}
+	for name, fileSalt := range map[string]salt{"without filter": noSalt, "with filter": originHeader} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				encoded, err := segmentName{salt: fileSalt}.encodeSealedIndex(x)
+				require.NoError(b, err)
+				b.ReportMetric(float64(len(encoded)), "bytes")
+			}
+		})
+	}
+}
