@@ -65,7 +65,7 @@ func TestOffsetOfAFormerTopicContinuesAtTheFirstRecord(t *testing.T) {
 }
 
 // Sarama compares a group's offset with the partition's earliest, and by default skips to the end if it is lower.
-func TestGroupOffsetBeforeAGapIsNotBelowTheEarliestOffset(t *testing.T) {
+func TestGroupOfAFormerTopicContinuesAtTheEarliestOffset(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		b := connectBroker(t, c, leader)
 		appendValues(c, leader, "old")
@@ -74,7 +74,8 @@ func TestGroupOffsetBeforeAGapIsNotBelowTheEarliestOffset(t *testing.T) {
 		leader = c.FindLeader(topicName)
 		b = connectBroker(t, c, leader)
 		sender := c.NewKafkaClient("consumer")
-		requireCode(t, nil, commitOffset(t, sender, 0, -1))
+		// Java's commitSync includes the former offset of a partition that has no new record yet, and repeats it after a refusal.
+		requireCode(t, nil, commitOffset(t, sender, 1, -1))
 		requireEarliestOffset := func() {
 			const earliestTimestamp = -2
 			response, err := (&kmsg.OffsetFetchRequest{Group: "ledger"}).RequestWith(t.Context(), sender)

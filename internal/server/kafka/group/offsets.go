@@ -50,6 +50,11 @@ func (s *Service) OffsetCommit(
 			if cursor.err == nil {
 				cursor.metadata, cursor.err = s.convertMetadata(partition.Metadata)
 			}
+			if cursor.err == nil && cursor.log.IsFormerOffset(*cursor.offset) {
+				// Fetch continues such a consumer at offset 0. A refusal would fail its commits until the log has a record.
+				*cursor.offset = 0
+				cursor.recoveryGeneration = 0
+			}
 			if partition.Offset == earliestOffset {
 				earliestCursors = append(earliestCursors, cursor)
 			} else if partition.Offset < 0 {
