@@ -60,15 +60,18 @@ func (s salt) canReplace(selected salt) bool {
 // hasVersion2 reports the version of all frames in the file.
 func (s salt) hasVersion2() bool { return s&originBits >= originHeader }
 
-// computeMask is the finalizer of SplitMix64, in which each input bit changes each output bit with a probability of one half.
 func (s salt) computeMask(streamByte uint64) uint64 {
 	if s == noSalt {
 		return 0
 	}
-	mask := uint64(s) + streamByte*0x9e3779b97f4a7c15
-	mask = (mask ^ mask>>30) * 0xbf58476d1ce4e5b9
-	mask = (mask ^ mask>>27) * 0x94d049bb133111eb
-	return mask ^ mask>>31
+	return mixBits(uint64(s) + streamByte*0x9e3779b97f4a7c15)
+}
+
+// mixBits is the finalizer of SplitMix64, in which each input bit changes each output bit with a probability of one half.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
 }
 
 // toggleMask adds or removes the mask of the frame at streamByte.

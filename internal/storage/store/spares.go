@@ -168,27 +168,33 @@ func (s *segment) truncateOldContent() {
 }
 
 // truncateFormerContent does for the files that Open has found what the timers of an earlier process may not have done.
-// ends has the end of each of segments after Open.
-func (d *Directory) truncateFormerContent(segments []*segment, ends []Position) {
-	d.formerContentMutex.Lock()
-	defer d.formerContentMutex.Unlock()
-	for index, current := range segments {
-		if current.hasOnlyOldContentAfter(ends[index]) {
-			current.truncateOldContent()
+// extents has those of the segments after Open.
+func (s *Store) truncateFormerContent(extents []Extent) {
+	s.directory.formerContentMutex.Lock()
+	defer s.directory.formerContentMutex.Unlock()
+	for _, extent := range extents {
+		v, err := s.getViewAt(extent.Start, extent.End)
+		if err == nil && v.start == extent.Start && v.hasOnlyOldContentAfter(extent.End) {
+			v.truncateOldContent()
 		}
 	}
 }
 
-// scheduleTruncation plans truncateFormerContent for s, which has just been opened.
+// scheduleTruncation plans truncateFormerContent for s, which has just been opened. The timer holds no segment, so that a
+// retired one is freed.
 func (s *Store) scheduleTruncation() {
-	// The first segment of a stream never gets a reused file.
-	segments := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return current.start.Byte == 0 })
-	var ends []Position
-	for _, current := range segments {
-		ends = append(ends, current.end)
+	var extents []Extent
+	for _, current := range s.segments {
+		// The first segment of a stream never gets a reused file.
+		if current.start.Byte > 0 {
+			extents = append(extents, Extent{Start: current.start, End: current.end})
+		}
 	}
-	if len(segments) > 0 {
-		s.truncationTimer = time.AfterFunc(oldContentLifetime, func() { s.directory.truncateFormerContent(segments, ends) })
+	if len(extents) > 0 {
+		s.truncationTimer = time.AfterFunc(oldContentLifetime, func() {
+			s.truncateFormerContent(extents)
+			extents = nil
+		})
 	}
 }
 
