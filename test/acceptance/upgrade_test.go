@@ -135,7 +135,7 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 
 // TestRollingUpgradeMissesNoDeadline upgrades five nodes under the load of the former release's client, HTTP publishers
 // and a Kafka group. It verifies and reads the logs at each mix of versions, after the rise of the cluster version, and
-// after a crash of all nodes.
+// after the conversion of the stored records and a crash of all nodes.
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	const loadDuration, minLoadAfterRise = 100 * time.Second, 10 * time.Second
 	releasedBinary := buildCommit(t, formerCommit)
@@ -196,6 +196,13 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	publishers.Wait()
 	checkCluster(releasedBinary, ids.MaxClusterVersion)
 
+	for _, node := range cluster.Nodes {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			metrics, err := node.FetchHTTP(t.Context(), "/metrics")
+			require.NoError(collector, err)
+			require.True(collector, bytes.Contains(metrics, []byte("\nweir_store_unconverted_bytes 0\n")), "%s is still converting", node.Name)
+		}, 2*time.Minute, time.Second)
+	}
 	for _, log := range listUserLogs(t, operator) {
 		valuesByLog[log] = runner.requireSuccess(binaryPath, "read", log)
 	}
