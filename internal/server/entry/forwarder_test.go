@@ -1,0 +1,91 @@
+package entry
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+const (
+	testLogID   ids.LogID  = 2
+	selfID      ids.NodeID = 1
+	selfAddress            = "n1:7400"
+	maxAppends             = 10
+)
+
+// isolatedNode is a node that reaches no other, and the sink of its results.
+type isolatedNode struct {
+	state       *catalog.State
+	localLeader atomic.Uint32
+	results     chan node.AppendResult
+}
+
+func (n *isolatedNode) Catalog() *catalog.State { return n.state }
+func (*isolatedNode) NodeID() ids.NodeID        { return selfID }
+
+func (*isolatedNode) SelectConnection(ids.NodeID) (*grpc.ClientConn, error) {
+	return nil, errors.New("unreachable")
+}
+
+func (n *isolatedNode) CompleteAppends(results []node.AppendResult) {
+	for _, result := range results {
+		n.results <- result
+	}
+}
+
+func startIsolatedNode(t *testing.T) (*isolatedNode, *Forwarder) {
+	delta := &catalog.Delta{
+		PutLogs:  []catalog.Log{catalog.NewLog(testLogID, "orders", []ids.NodeID{2, 1, 3})},
+		PutNodes: []catalog.Node{{ID: selfID, Address: selfAddress}, {ID: 2, Address: "n2:7400"}, {ID: 3, Address: "n3:7400"}},
+	}
+	n := &isolatedNode{
+		state: catalog.NewState("test", delta.PutNodes[0]).Apply(delta), results: make(chan node.AppendResult, 2*maxAppends),
+	}
+	return n, New(Config{
+		Cluster: n, GetLocalLeader: func(ids.LogID) ids.NodeID { return ids.NodeID(n.localLeader.Load()) },
+		LimitBytes: maxAppends*originBytes + 1, Stopped: t.Context().Done(),
+	})
+}
+
+func TestResultsWaitForALeaderWithinTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, f := startIsolatedNode(t)
+		for range 2 {
+			startTime := time.Now()
+			for requestID := range uint64(maxAppends + 1) {
+				f.Forward(&weirv1.StreamAppend{RequestId: requestID, LogId: uint64(testLogID)}, startTime, n)
+			}
+			require.Equal(t, node.AppendResult{RequestID: maxAppends, Err: errNoMemory}, <-n.results)
+			for requestID := range uint64(maxAppends) {
+				result := <-n.results
+				require.Equal(t, requestID, result.RequestID)
+				require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ExtractError(result.Err).Code)
+				require.Empty(t, weirv1.ExtractError(result.Err).LeaderAddress)
+				require.Equal(t, holdTimeout, time.Since(startTime))
+			}
+		}
+	})
+}
+
+func TestElectionOfTheLocalReplicaReleasesAResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, f := startIsolatedNode(t)
+		f.Forward(&weirv1.StreamAppend{LogId: uint64(testLogID)}, time.Now(), n)
+		time.Sleep(holdTimeout / 4)
+		require.Empty(t, n.results)
+		n.localLeader.Store(uint32(selfID))
+		electionTime := time.Now()
+		require.Equal(t, selfAddress, weirv1.ExtractError((<-n.results).Err).LeaderAddress)
+		require.LessOrEqual(t, time.Since(electionTime), tickInterval)
+	})
+}
