@@ -2,7 +2,7 @@ package client
 
 // This file keeps the sessions with entry nodes, which forward appends to their leaders. In a cluster with many clients,
 // a publisher thus has two connections and not one per node, and a leader's failure costs it one retry and no connection,
-// probe or lookup. The first node that answers decides whether the client needs that. See journal/many-publishers.md.
+// probe or lookup. The first node that answers decides whether the client needs that. See journal/entry-nodes.md.
 
 import (
 	"math/rand/v2"

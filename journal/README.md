@@ -73,6 +73,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The client's paths, and the publishers' side of the status](client-paths.md)
 - [Client batching and CPU time](client-batching.md)
 - [A cheap unbatched append](framed-stream.md)
+- [Entry nodes](entry-nodes.md)
 - [Many publishers: restarts, stalls and reconnection storms](many-publishers.md)
 - [Unary gRPC and HTTP at 40,000 appends/s](unary-appends.md)
 - [The Kafka listener](kafka-listener.md)
@@ -249,7 +250,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-16: logs with live idempotency keys resume late after a power loss (open)](bug-journal-16-start-with-keys.md)
 - [journal-17: logs with a majority stalled for 9.1 s during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
 - [journal-18: balancing has no cluster-wide limit](bug-journal-18-moves-at-once.md)
-- [journal-19: publishers that restart together miss their deadlines (open)](bug-journal-19-publishers-restart.md)
+- [journal-19: publishers that restart together miss their deadlines](bug-journal-19-publishers-restart.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)

@@ -1,4 +1,4 @@
-# journal-19: publishers that restart together miss their deadlines (open)
+# journal-19: publishers that restart together miss their deadlines
 
 Known from [the work on many publishers](many-publishers.md), where three quarters of the appends missed for over 20 s.
 
@@ -14,8 +14,8 @@ That limit alone explains the delay in virtual time, where computation is free. 
 
 ## Fix
 
-None was tried. TLS session resumption would not help a new process, and a higher limit let the nodes collapse.
+A node computes handshakes whenever it has CPU time, and a publisher needs one [entry node](entry-nodes.md) instead of every node. TLS session resumption would not help a new process.
 
 ## Tests
 
-`TestPublishersThatStartTogetherMissNoAppend` is expected to fail: 151 of 600 first appends miss on nodes with one thread.
+`TestPublishersThatStartTogetherMissNoAppend` had 151 misses in 600 first appends on nodes with one thread, and now has none. `test/virtual/publishers` counts the connections.

@@ -1,0 +1,67 @@
+# Entry nodes
+
+Unless stated otherwise, the figures are from `bench/publishers` on one machine with 32 cores: six nodes on one core each, in three zones, with TLS,
+200 logs, Zipf 0.8, a key on each append of 1 KiB, and 3,000 cold publishers at 9,000 appends/s. Every run was read back without a fault in the data. Each figure is one run.
+Most runs shared the machine with a second one on other cores. Steal was below 2% unless stated.
+
+## Problem
+
+With 3,000 publishers, the loss of a zone failed over 90% of all appends, and so did a restart of the publishers. [Earlier attempts](many-publishers.md) delayed each
+reaction. But a publisher still had a connection to every node, and found each new leader by itself, so the work of a fault grew with publishers times nodes.
+
+## Two designs
+
+Both ran on the same nodes, which already gave their peers the CPU first.
+
+- **Direct, with budgets** (1ac09325, removed by 5af454f2). One token bucket per client, with jitter, paid for retries, probes, lookups, connections and tunnels. The overload of any node barred tunnels for 2 s.
+- **Entry nodes** (815a05e3).
+
+| Missed of 198,000 | Direct, with budgets | Entry nodes |
+|---|---|---|
+| Cold start, then one zone killed for 6 s | 111,589 | 0 |
+| The same, frozen | 111,680 | 0 |
+| Cold start, then all publishers restart | 115,580 | 0 |
+| 15,000/s, with 45,000/s for 6 s (of 510,000) | 180,131 | 29, all in the cold start |
+| Descriptors of one node | 3,600 to 4,600 | 1,500 to 1,900 |
+| CPU time of the generators | 195 s | 65 to 100 s |
+
+The direct design never finished its start before the fault: 18,000 handshakes are 3 s of each node's core, and no budget removes them. Its generators fell 4 to 5 s behind, so
+they caused a part of its misses. Its budget was not tuned, and a fault after a completed start was not measured.
+
+In virtual time, 400 publishers make these writes beyond one per append, in the 4 s after one zone of six nodes is lost. The direct client is that of a small cluster, without a budget.
+
+| | Direct | Entry nodes | The same on twelve nodes |
+|---|---|---|---|
+| Killed, or cut off | 6,467 (killed) | 500 to 1,300 | 500 to 1,300 |
+| Frozen | 5,222 | about 1,700 | about 1,700 |
+
+## What an entry node does
+
+| Option | Verdict |
+|---|---|
+| It owns the retries | Not built. It would keep every payload, need the client's rules for ordering and `busy` a second time, and lose that state when it fails. |
+| It returns every failure at once | Not built. Publishers would poll during an election. |
+| It holds a failed result until the log has a reachable leader | Chosen. It keeps 256 bytes, and the publisher repeats the append once. |
+| One stream per token and leader, as for unary calls | Not built. With a token per publisher, that is publishers times nodes again. Each append carries its token's hash instead. |
+
+A held result without a leader's address tells the client to try its standby. At first that also happened while a log had no leader at all, so a power loss made every publisher
+open a second connection. A node that reaches all replicas now names itself.
+
+The node decides who needs an entry node, so that a small cluster keeps the shorter path. It first counted only its append streams. The first publishers of a storm were then told to
+connect directly, and those connections queued behind the storm: 400 publishers opened 504, and the direct ones were the last to be answered. Connections that await their handshake now count.
+
+A new client used to connect to all its servers. It now tries one, which costs 0.9 s if that one is frozen: a queue of handshakes looks the same from outside. A delay of 1.9 s halved the misses of a
+restart on an overloaded machine (109 and 134, against 259 and 515), but a frozen server would then cost a deadline. Four times the CPU share for handshakes changed nothing.
+
+## The cost
+
+On six nodes, forwarding fills batches. On 60 nodes at 100,000 appends/s, an entry node has 28 appends a second for each leader, so an append costs nearly four messages between client and leader instead of two.
+That is computed, not measured. `WithDirectRate` makes publishers connect to the leaders in the background, and keeps the entry node for starts and faults.
+
+## Appends without a number
+
+A first append to a log took three round trips: a lookup, a registration and the append. It also left 200 bytes in the log's table of producers for 10 minutes, which 3,000 publishers on 10,000 logs
+make 6 GB. An entry node now takes the log's name, and returns its route with the result. A keyed append that overlaps no other has no producer.
+
+Its key deduplicates its retries, if the log's window is long enough. Nothing fences it, so its successor waits for its result or its deadline. Two overlapping appends give the log's appends numbers for a minute.
+An append without a key still registers first, and a client without an entry node still looks its logs up.
