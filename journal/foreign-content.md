@@ -17,6 +17,7 @@ only the API and the values' positions in the files, so it also ran on the old f
 | Format | Cases | Wrong record served | Intact record not served |
 |---|---|---|---|
 | Version 1, at bb8d1561 | 480 | 12 | 132 |
+| Masked, at 6b4941b9 | 480 | 0 | 0 |
 
 On the old format, both halves of the sweep have the same files. No case with peers failed there; 100 of the 160 without a WAL and without peers did.
 The first run on the new format failed 16 cases because of the test: it had stopped three of the catalog's five voters.
@@ -58,6 +59,7 @@ survive, which they did not before. The next leader's `CommandBeginHistory` seal
 
 One goroutine per node converts one segment at a time in the maintenance class, once the log's durable checkpoint has the upgrade entry. It polls, and a snapshot
 wakes it. A segment with damage is skipped until its repair. `TestPowerLossAtEveryStepOfAConversionLosesNothing` restarts from three crash states before each operation.
+`test/sweep` also cuts the power of one node or of all before each write of the version's rise, the upgrade entry and the conversion.
 
 One run on three nodes with one core each, which also ran the load generator, on a disk and a machine that were busy with other work. Each node had 1.64 GB in 1,000
 logs from ffa0747, and converted it in 38 s. The load was 2,000 appends/s of 1 KiB for 30 s, open loop, with no CPU steal:
@@ -66,6 +68,16 @@ logs from ffa0747, and converted it in 38 s. The load was 2,000 appends/s of 1 K
 |---|---|---|---|---|
 | During the conversion, just after the restart | 0 | 4.5 ms | 31 ms | 86 ms |
 | After it | 0 | 1.7 ms | 12 ms | 43 ms |
+
+## Snapshots
+
+A chunk can now contain a header, at which the receiver begins a file that `PredictFileOffset` did not foresee. That costs nothing measurable. `BenchmarkRecovery` with one log,
+alternately on three busy cores, received 727, 911 and 850 MB/s with version 1, and 850, 790 and 817 MB/s with version 2.
+
+## Packages
+
+`storage/apply` has the deterministic state and its frames, and `storage/repair` the scrub. The importer stays in `storage/engine`: an install suspends
+the applier, waits for the checkpointer and swaps the view under their locks, so a package boundary would have exported most of `appliedLog`.
 
 ## The log's first offset
 

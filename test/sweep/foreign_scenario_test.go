@@ -16,7 +16,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -64,25 +63,16 @@ func runForeignScenario(t *testing.T, isConverted bool, test func(*foreignScenar
 	virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
 		s := &foreignScenario{Cluster: c, t: t, intact: map[uint64]bool{}}
 		s.embeddedFrames = encodeFrames(store.Position{}, 2*vfs.BlockBytes)
-		// A stopped node keeps the cluster version from rising.
 		spare := c.Nodes[len(c.Nodes)-1]
 		if isConverted {
-			time.Sleep(checkpointDelay)
-			c.LowerClusterVersion(ids.ClusterVersion3)
-			for _, node := range c.ListOthers(spare) {
-				node.Start()
-			}
-			time.Sleep(minorityDuration)
+			spare = holdClusterVersion3(c)
 		}
 		s.writeHistories()
 		spare.Start()
 		s.waitForEqualReplicas()
 		time.Sleep(conversionDelay)
 		s.keepCatalogMajority()
-		for _, file := range s.readStoreFiles(s.target, testLog) {
-			// The last field of a masked file's name is its salt.
-			require.True(t, !file.isSegment() || strings.Count(filepath.Base(file.path), "-") == 6, "%s is unconverted", file.path)
-		}
+		require.NoError(t, checkConverted(s.target))
 		s.otherLogFiles = s.readStoreFiles(c.FindLeader(otherLog), otherLog)
 		s.target.Stop()
 		s.files = s.readStoreFiles(s.target, testLog)

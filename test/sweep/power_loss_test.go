@@ -26,6 +26,8 @@ const (
 	powerPollInterval = time.Millisecond
 	// maxWriteNumber ends a sweep whose cases -run does not select.
 	maxWriteNumber = 1000
+	// conversionName is that of the one operation that begins at cluster version 3.
+	conversionName = "conversion"
 )
 
 // operation is a change of the cluster that s.target takes part in. prepare returns the function that carries it out,
@@ -45,6 +47,7 @@ var operations = []operation{
 	{"rejoin-with-lost-wal", 3, prepareLostWAL},
 	{"return-of-replaced-disk", 3, prepareDiskReturn},
 	{"deletion", 3, prepareDeletion},
+	{conversionName, 4, prepareConversion},
 	{"forced-recovery", 5, func(s *scenario) func() { return prepareRecovery(s, testLog) }},
 	{"forced-recovery-of-catalog", 3, func(s *scenario) func() {
 		return prepareRecovery(s, catalog.CatalogLogName, testLog)
@@ -253,7 +256,11 @@ func sweepWrites(t *testing.T, operation operation, loss powerLoss, firstWriteNu
 	for writeNumber := firstWriteNumber; writeNumber <= maxWriteNumber; writeNumber += getSampleStride() {
 		isPassed := t.Run(fmt.Sprint(writeNumber), func(t *testing.T) {
 			options := virtual.Options{NodeCount: operation.nodeCount, Seed: uint64(writeNumber)}
-			runScenario(t, options, func(s *scenario) {
+			run := runScenario
+			if operation.name == conversionName {
+				run = runLegacyScenario
+			}
+			run(t, options, func(s *scenario) {
 				isPastLastWrite = !s.runWithPowerLoss(loss, writeNumber, operation.prepare(s))
 				require.False(s.t, isPastLastWrite && writeNumber == 1, "the operation wrote nothing")
 				require.True(s.t, isPastLastWrite || writeNumber+getSampleStride() <= maxWriteNumber, "too many writes")
