@@ -27,6 +27,7 @@ func (l *testLog) runIdleTerm(duration time.Duration) (entryCount int) {
 		if plan.Delay == 0 {
 			l.commit(plan.EncodePayload())
 			entryCount++
+			require.Less(l.t, entryCount, 100, "plan=%+v", plan)
 		}
 	}
 }
