@@ -33,6 +33,8 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 		p.target.logID = p.route.getLogID() // The route precedes the result of an append that names its log.
 	}
 	switch {
+	case pending.reliesOnKey && mayOutliveKey(sent, result):
+		p.handleUnnumberedFailure(sent, errExpiringKey, now)
 	case pending.reliesOnKey && failure != nil:
 		p.handleUnnumberedFailure(sent, failure, now)
 	case failure == nil:

@@ -23,6 +23,9 @@ const (
 	deadlineMargin = 5 * time.Millisecond
 )
 
+var errExpiringKey = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+	"the idempotency key is in use, but expires before the deadline of an unanswered attempt")
+
 // canRelyOnKey reports whether pending needs no number. The log does not remember a failed condition by its key.
 func (p *producer) canRelyOnKey(pending *pendingAppend, now time.Duration) bool {
 	return len(p.queue) == 1 && now >= p.numberedUntil && pending.batch.IdempotencyKey != "" &&
@@ -52,6 +55,21 @@ func (p *producer) awaitsUnnumberedAttempt(now time.Duration) bool {
 	}
 	p.scheduleTimer(p.unnumbered.deadline+deadlineMargin, now)
 	return true
+}
+
+// mayOutliveKey reports whether result rests on a key that can expire before another attempt arrives, which would then be
+// stored. That key is from an earlier append, because the append's own lasts beyond its deadline.
+func mayOutliveKey(sent attempt, result *weirv1.AppendResult) bool {
+	pending := sent.pending
+	hasMetKey := result.Duplicate || result.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT
+	if !hasMetKey || !pending.uncertain || pending.attemptCount == 1 {
+		return false
+	}
+	earliestProposalTime := pending.submitTime
+	if sent.number == pending.attemptCount {
+		earliestProposalTime = pending.sendTime
+	}
+	return earliestProposalTime+time.Duration(result.KeyLifetimeMs)*time.Millisecond < pending.deadline+deadlineMargin
 }
 
 // handleUnnumberedFailure is handleResult for the failure of an append that relies on its key.

@@ -65,3 +65,13 @@ make 6 GB. An entry node now takes the log's name, and returns its route with th
 
 Its key deduplicates its retries, if the log's window is long enough. Nothing fences it, so its successor waits for its result or its deadline. Two overlapping appends give the log's appends numbers for a minute.
 An append without a key still registers first, and a client without an entry node still looks its logs up.
+
+A key first counted as protection for the whole timeout. It is not in three cases, each of which stored a copy or a refused append (`test/virtual/publishers/key_expiry_test.go`):
+
+| Case | Fix |
+|---|---|
+| The application repeats a key near the end of its window. A retry is answered as a duplicate or a conflict, the key expires, and the delayed first attempt is stored, after its successors. | The result has the key's remaining lifetime. If an unanswered attempt can outlast it, the outcome is unknown. |
+| The same, but a lowered window ends the key. | The leader refuses an attempt that was sent before the lowering. |
+| The window is lowered and raised between two attempts. The node compared only the catalog's present window. | The leader checks the period for which the log has all keys. |
+
+Extending a key at each match would have changed the replicated state, whose keys expire in offset order.

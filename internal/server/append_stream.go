@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
@@ -52,8 +52,6 @@ var (
 		"the token lacks the append right on this log")
 	errUnknownTokenHash = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY,
 		"the token is revoked, or newer than the catalog of the log's leader")
-	errShortKeyWindow = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
-		"the log's idempotency window is shorter than min_key_window_ms")
 )
 
 // appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
@@ -333,6 +331,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				Timeout:            computeStreamTimeout(state, request, nowMs),
 				TimeoutStart:       a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
+				MinKeyWindow:       time.Duration(request.MinKeyWindowMs) * time.Millisecond,
 				RequestID:          request.RequestId,
 				Origin:             a.service.chargeAppend(caller, queueDelay),
 			})
@@ -374,25 +373,7 @@ func (a *appendStream) checkAppend(state *catalog.State, localNode Node, request
 	if err == nil && !caller.HasRight(catalog.RightAppend, "") {
 		err = authorizeAppend(state, caller, id)
 	}
-	if err == nil && request.MinKeyWindowMs > 0 {
-		err = checkKeyWindow(state, request)
-	}
 	return caller, err
-}
-
-// checkKeyWindow enforces StreamAppend.min_key_window_ms.
-func checkKeyWindow(state *catalog.State, request *weirv1.StreamAppend) error {
-	id := ids.LogID(request.LogId)
-	switch log := state.Log(id); {
-	case log == nil && state.IsLogDeleted(id):
-		return errLogDeleted
-	case log == nil:
-		return &node.NotLeaderError{} // The log is newer than this node's catalog.
-	case cmp.Or(log.Settings.IdempotencyWindow, replica.DefaultKeyWindow).Milliseconds() < int64(request.MinKeyWindowMs):
-		return errShortKeyWindow
-	default:
-		return nil
-	}
 }
 
 // authorizeAppend checks the caller's right on a log. Its errors never name the log, which the caller may
@@ -515,6 +496,7 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 		message.RequestId = result.RequestID
 		message.Offset = result.Offset
 		message.Duplicate = result.Duplicate
+		message.KeyLifetimeMs = uint32(min(result.KeyLifetime.Milliseconds(), math.MaxUint32))
 		message.Error = nil
 		if result.Err != nil {
 			message.Error = convertError(a.service.cluster.Catalog(), result.Err)

@@ -614,8 +614,9 @@ type StreamAppend struct {
 	// On a stream with is_entry, the log's name can replace log_id. The log's route then precedes the result, in
 	// AppendStreamResponse.routes. NOT_FOUND is not final for a name: ask GetRoutes.
 	Log string `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"`
-	// If not 0, the append fails with FAILED_PRECONDITION unless the log's idempotency window is at least this long. The
-	// key alone then makes retries safe for that time. It needs a cluster_version of at least 4.
+	// If not 0, the append fails with FAILED_PRECONDITION unless the log has all keys of this period, and its
+	// idempotency window is at least as long. The key alone then makes retries safe for that time; see also
+	// AppendResult.key_lifetime_ms. It needs a cluster_version of at least 4.
 	MinKeyWindowMs uint32 `protobuf:"varint,11,opt,name=min_key_window_ms,json=minKeyWindowMs,proto3" json:"min_key_window_ms,omitempty"`
 	// Only between nodes: identifies the token of a forwarded append, whose rights the leader checks again.
 	TokenHash     string `protobuf:"bytes,12,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
@@ -908,9 +909,12 @@ type AppendResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The offset of the first record, if error is not set.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Duplicate     bool   `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Error         *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Offset    uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Duplicate bool   `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Error     *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if the append has min_key_window_ms, and its key was in use: the log remembers the key for this long after the
+	// attempt's proposal. Another attempt that arrives later is stored.
+	KeyLifetimeMs uint32 `protobuf:"varint,5,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +975,13 @@ func (x *AppendResult) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *AppendResult) GetKeyLifetimeMs() uint32 {
+	if x != nil {
+		return x.KeyLifetimeMs
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -2546,13 +2557,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\bis_entry\x18\v \x01(\bR\aisEntry\x12+\n" +
 	"\x11standby_addresses\x18\f \x03(\tR\x10standbyAddresses\x12!\n" +
 	"\fstream_count\x18\r \x01(\rR\vstreamCount\x12&\n" +
-	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\"\x89\x01\n" +
+	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\"\xb1\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\x12$\n" +
-	"\x05error\x18\x04 \x01(\v2\x0e.weir.v1.ErrorR\x05error\"\xa8\x02\n" +
+	"\x05error\x18\x04 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12&\n" +
+	"\x0fkey_lifetime_ms\x18\x05 \x01(\rR\rkeyLifetimeMs\"\xa8\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x14\n" +

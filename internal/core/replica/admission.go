@@ -63,26 +63,36 @@ type refusal struct {
 }
 
 var (
-	refuseNotLeader    = refusal{code: CodeNotLeader}
-	refuseCandidate    = refusal{code: CodeNotLeader, cause: CauseHandover, canWait: true}
-	refuseHandover     = refusal{code: CodeBusy, cause: CauseHandover, canWait: true}
-	refuseUncommitted  = refusal{code: CodeBusy, cause: CauseUncommitted, canWait: true}
-	refuseLate         = refusal{code: CodeBusy, cause: CauseLate}
-	refuseBacklog      = refusal{code: CodeBusy, cause: CauseBacklog, canWait: true}
-	refuseQuorumCredit = refusal{code: CodeBusy, cause: CauseQuorumCredit, canWait: true}
-	refuseThrottle     = refusal{code: CodeBusy, cause: CauseThrottle, canWait: true}
-	refuseDiskFull     = refusal{code: CodeDiskFull, cause: CauseDiskFull, canWait: true}
+	refuseNotLeader      = refusal{code: CodeNotLeader}
+	refuseCandidate      = refusal{code: CodeNotLeader, cause: CauseHandover, canWait: true}
+	refuseHandover       = refusal{code: CodeBusy, cause: CauseHandover, canWait: true}
+	refuseUncommitted    = refusal{code: CodeBusy, cause: CauseUncommitted, canWait: true}
+	refuseLate           = refusal{code: CodeBusy, cause: CauseLate}
+	refuseBacklog        = refusal{code: CodeBusy, cause: CauseBacklog, canWait: true}
+	refuseQuorumCredit   = refusal{code: CodeBusy, cause: CauseQuorumCredit, canWait: true}
+	refuseThrottle       = refusal{code: CodeBusy, cause: CauseThrottle, canWait: true}
+	refuseDiskFull       = refusal{code: CodeDiskFull, cause: CauseDiskFull, canWait: true}
+	refuseShortKeyWindow = refusal{code: CodeShortKeyWindow}
 )
 
+// Timing says when an append may be proposed.
+type Timing struct {
+	// SendTime and Deadline are on the host's clock. SendTime matters only for an append with an idempotency key.
+	SendTime, Deadline time.Duration
+	// MinKeyWindow, if not 0, is the time for which the client relies on the key to deduplicate its attempts.
+	MinKeyWindow time.Duration
+}
+
 type waitingAppend struct {
-	data                            []byte
-	token                           Token
-	sendTime, arrivalTime, deadline time.Duration
+	Timing
+	data        []byte
+	token       Token
+	arrivalTime time.Duration
 }
 
 // computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
 func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.Duration {
-	timeout := request.deadline - request.arrivalTime
+	timeout := request.Deadline - request.arrivalTime
 	if cause == CauseHandover {
 		return request.arrivalTime + min(maxHandoverWait, timeout/2)
 	}
@@ -97,15 +107,17 @@ type admissionState struct {
 	refused sequencer.RefusalTable[refusal]
 	// diskCheckTime is when hasDiskSpace must ask the host again.
 	diskCheckTime time.Duration
+	// windowLoweringTime is when the replica last proposed or sequenced a shorter key window.
+	windowLoweringTime time.Duration
 }
 
 // Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
 func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
-	r.ProposeWithSendTime(data, r.host.Now(), deadline, token)
+	r.ProposeWithTiming(data, Timing{SendTime: r.host.Now(), Deadline: deadline}, token)
 }
 
-// ProposeWithSendTime is Propose for a request that its client sent at sendTime on the host's clock.
-func (r *Replica) ProposeWithSendTime(data []byte, sendTime, deadline time.Duration, token Token) {
+// ProposeWithTiming is Propose for a request from a client.
+func (r *Replica) ProposeWithTiming(data []byte, timing Timing, token Token) {
 	var payload sequencer.Payload
 	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
 	if (int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt()) || payload.Decode(data) != nil {
@@ -117,7 +129,7 @@ func (r *Replica) ProposeWithSendTime(data []byte, sendTime, deadline time.Durat
 		return
 	}
 	now := r.host.Now()
-	request := waitingAppend{data: data, token: token, sendTime: sendTime, arrivalTime: now, deadline: deadline}
+	request := waitingAppend{Timing: timing, data: data, token: token, arrivalTime: now}
 	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
 		refused = r.tryPropose(now, &request, &payload)
@@ -166,16 +178,30 @@ func (r *Replica) admitWaiting(now time.Duration) {
 }
 
 // computeProposalDeadline returns when request is too late. A repeat of its idempotency key can be stored at any time
-// after request.sendTime, and be forgotten after the shortest window that the log has had since then.
+// after request.SendTime, and be forgotten after the shortest window that the log has had since then.
 func (r *Replica) computeProposalDeadline(request *waitingAppend, payload *sequencer.Payload) time.Duration {
 	if !payload.HasKey() {
-		return request.deadline
+		return request.Deadline
 	}
 	window := sequencer.MinKeyWindow
-	if request.sendTime >= r.maintenance.windowStartTime {
+	if request.SendTime >= r.maintenance.windowStartTime {
 		window = max(window, r.computeKeyWindow())
 	}
-	return min(request.deadline, request.sendTime+window)
+	return min(request.Deadline, request.SendTime+window)
+}
+
+// checkKeyWindow enforces request.MinKeyWindow. It must follow proposeSettings.
+func (r *Replica) checkKeyWindow(request *waitingAppend) refusal {
+	switch window := request.MinKeyWindow; {
+	case window == 0:
+		return refusal{}
+	case r.computeKeyWindow() < window || !r.state.HasKeysOfPeriod(window):
+		return refuseShortKeyWindow
+	case request.SendTime < r.admission.windowLoweringTime:
+		return refuseLate // Another attempt may have been answered by a key that has now ended.
+	default:
+		return refusal{}
+	}
 }
 
 func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
@@ -186,6 +212,9 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	if !r.proposeSettings(now) || (payload.NeedsUpgrade() && !r.canUpgrade()) {
 		return refuseHandover
 	}
+	if refused := r.checkKeyWindow(request); refused.code != CodeOK {
+		return refused
+	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
 	index, err := r.core.Propose(raft.EntryClient, request.data)
 	if err != nil {
@@ -193,7 +222,8 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	}
 	r.needsCoreFlush = true
 	r.trackProposal(proposal{
-		index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token,
+		index: index, term: r.core.Term(), time: now, deadline: request.Deadline, token: request.token,
+		reliesOnKey: request.MinKeyWindow > 0,
 	})
 	r.updateAccount()
 	r.recovery.throttle.consume(size)

@@ -24,6 +24,8 @@ type proposal struct {
 	index, term    uint64
 	time, deadline time.Duration
 	token          Token
+	// reliesOnKey means that the append has Timing.MinKeyWindow.
+	reliesOnKey bool
 }
 
 type proposalState struct {
@@ -68,6 +70,8 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 		result = r.state.Sequence(entry.Index, entry.Term, entry.Data)
 		if formerWindow != 0 && r.state.Settings().KeyWindow > formerWindow {
 			r.maintenance.windowStartTime = r.host.Now()
+		} else if r.state.Settings().KeyWindow < formerWindow {
+			r.admission.windowLoweringTime = r.host.Now()
 		}
 	}
 	decided := decision{result: result, nextOffset: r.state.NextOffset()}
@@ -90,9 +94,13 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	}
 	switch first := pending.get(0); {
 	case first.index == entry.Index && first.term == entry.Term:
-		r.host.CompleteAppend(pending.pop().token, AppendResult{
-			Result: result, Index: entry.Index, Leader: r.core.Leader(),
-		})
+		answer := AppendResult{Result: result, Index: entry.Index, Leader: r.core.Leader()}
+		if first.reliesOnKey && result.Outcome != sequencer.OutcomeStored {
+			var payload sequencer.Payload
+			_ = payload.Decode(entry.Data) // Propose has validated it.
+			answer.KeyLifetime = r.state.GetKeyLifetime(payload.Key)
+		}
+		r.host.CompleteAppend(pending.pop().token, answer)
 	case first.index <= entry.Index || first.term < entry.Term:
 		// Another leader has replaced the proposals.
 		r.expireProposals(NoDeadline)

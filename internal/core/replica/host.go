@@ -101,6 +101,8 @@ const (
 	CodeInvalid
 	// CodeDiskFull means that the append was refused because too many of the log's disks are full.
 	CodeDiskFull
+	// CodeShortKeyWindow means that the append was refused because the log's keys do not cover Timing.MinKeyWindow.
+	CodeShortKeyWindow
 )
 
 // AppendResult is the answer to Propose.
@@ -114,6 +116,8 @@ type AppendResult struct {
 	Leader ids.ReplicaID
 	// Cause is set with CodeBusy and CodeDiskFull.
 	Cause Cause
+	// KeyLifetime is set if an append with Timing.MinKeyWindow met its key: the time from its proposal to the key's expiry.
+	KeyLifetime time.Duration
 }
 
 // ReadResult is the answer to ReadBarrier.

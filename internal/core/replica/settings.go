@@ -100,6 +100,9 @@ func (r *Replica) proposeSettings(now time.Duration) (canPropose bool) {
 		if r.sequencedIndex >= m.settingsIndex || proposed.KeyWindow < m.minProposedWindow {
 			m.minProposedWindow = proposed.KeyWindow
 		}
+		if current.Merge(proposed).KeyWindow < current.KeyWindow {
+			r.admission.windowLoweringTime = now
+		}
 		m.settingsIndex = m.proposedIndex
 		m.planTime = 0
 	}

@@ -95,6 +95,12 @@ func (s *logState) computeMinKeySeconds() int64 {
 	return max(s.minKeySeconds, int64(s.logTime/time.Second)-int64(roundUpToSeconds(s.settings.KeyWindow))+1)
 }
 
+// HasKeysOfPeriod reports whether no key has expired that was created within period before the last entry. After a raise
+// of the window, that period is at first the former window.
+func (s *logState) HasKeysOfPeriod(period time.Duration) bool {
+	return !s.isUpgraded || s.logTime-time.Duration(s.computeMinKeySeconds()-1)*time.Second >= period
+}
+
 // computeKeyExpiry returns the log time at which the live key expires, unless the settings change.
 func (s *logState) computeKeyExpiry(key Key) time.Duration {
 	if !s.isUpgraded {

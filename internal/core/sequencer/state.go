@@ -236,6 +236,15 @@ func (s *State) ContainsKey(hash KeyHash) bool {
 	return found
 }
 
+// GetKeyLifetime returns the log time from the last entry to the expiry of hash, or 0 if that is no live key.
+func (s *State) GetKeyLifetime(hash KeyHash) time.Duration {
+	key, found := s.keys.find(hash)
+	if !found {
+		return 0
+	}
+	return s.computeKeyExpiry(key) - s.logTime
+}
+
 // Sequence decides the committed client or control entry with the given index, term and data. The caller
 // passes every such entry exactly once, in log order.
 func (s *State) Sequence(index, term uint64, data []byte) Result {

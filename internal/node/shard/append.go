@@ -40,6 +40,8 @@ type Append struct {
 	TimeoutStart time.Time
 	// SendTime is when the client sent the append, on this node's clock. The default is the time of the submission.
 	SendTime time.Time
+	// MinKeyWindow is that of replica.Timing.
+	MinKeyWindow time.Duration
 	// RequestID is returned in the result.
 	RequestID uint64
 	Origin    admission.Origin
@@ -53,6 +55,8 @@ type AppendResult struct {
 	Duplicate bool
 	// Timestamp is that of the records, in Unix nanoseconds. It may be 0 for a duplicate.
 	Timestamp int64
+	// KeyLifetime is that of replica.AppendResult.
+	KeyLifetime time.Duration
 	// Err is nil, a *NotLeaderError or a *weirv1.Error. It may be shared, and must not be modified.
 	Err error
 }
@@ -146,9 +150,12 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			timeoutStart = request.TimeoutStart.Sub(s.set.config.StartTime)
 		}
 		proposals = append(proposals, proposal{
-			log: request.Log, data: data, sendTime: sendTime,
-			deadline: timeoutStart + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
-			token:    replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
+			log: request.Log, data: data,
+			timing: replica.Timing{
+				SendTime: sendTime, Deadline: timeoutStart + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
+				MinKeyWindow: request.MinKeyWindow,
+			},
+			token: replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
 		})
 	}
 	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
@@ -279,7 +286,7 @@ func (set *Set) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) 
 		return AppendResult{}, errOverloaded
 	}
 	if !s.inbox.addProposals(proposal{
-		log: log, data: data, deadline: set.computeDeadline(ctx),
+		log: log, data: data, timing: replica.Timing{Deadline: set.computeDeadline(ctx)},
 		token: replica.Token{Owner: owner, Reservation: reservation},
 	}) {
 		return AppendResult{}, ErrClosed
@@ -312,6 +319,7 @@ func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult
 	case replica.CodeOK:
 		converted.Offset, converted.Err = result.Result.Offset, convertOutcome(result)
 		converted.Timestamp = result.Result.Timestamp
+		converted.KeyLifetime = result.KeyLifetime
 		converted.Duplicate = result.Result.Outcome == sequencer.OutcomeDuplicate
 		s.latencies.record(s.now, s.now-owner.startTime)
 		s.set.services.Metrics.AppendSeconds.Observe((s.now - owner.startTime).Seconds())

@@ -166,7 +166,7 @@ func (h *HostedReplica) run() {
 		}
 		for input := h.inputs.first; input != nil; input = input.next {
 			if p := input.proposal; p != nil {
-				r.ProposeWithSendTime(p.data, p.sendTime, p.deadline, p.token)
+				r.ProposeWithTiming(p.data, p.timing, p.token)
 			} else if input.message.To == h.id {
 				r.Step(input.message)
 			} else {

@@ -24,6 +24,8 @@ var (
 	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
 	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 		"outcome unknown: the deadline passed or leadership changed before the commit")
+	errShortKeyWindow = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		"the log's idempotency window is shorter than min_key_window_ms, or has been within that time")
 	// ErrPossibleDuplicate is the error for sequencer.OutcomePossibleDuplicate.
 	ErrPossibleDuplicate = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
 		"outcome unknown: an earlier attempt may have stored these records, and the log no longer has its sequence")
@@ -86,6 +88,8 @@ func convertCode(code replica.Code, leader ids.ReplicaID, cause replica.Cause) e
 		return busyErrors[cause]
 	case replica.CodeNotLeader:
 		return &NotLeaderError{Leader: leader.Node()}
+	case replica.CodeShortKeyWindow:
+		return errShortKeyWindow
 	case replica.CodeInvalid:
 		return newInvalidError("the append is malformed or exceeds the size limit")
 	default:

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -16,12 +15,10 @@ const itemOverheadBytes = 256
 
 // proposal is an encoded append or command on its way to a replica.
 type proposal struct {
-	log  ids.LogID
-	data []byte
-	// sendTime matters only for an append with an idempotency key.
-	sendTime time.Duration
-	deadline time.Duration
-	token    replica.Token
+	log    ids.LogID
+	data   []byte
+	timing replica.Timing
+	token  replica.Token
 }
 
 // inputs is the work for one iteration of a shard's event loop.

@@ -277,16 +277,17 @@ func (l *link) handleResponse(response *weirv1.AppendStreamResponse) {
 
 func (l *link) handleResult(source origin, result *weirv1.AppendResult) {
 	f := l.forwarder
+	keyLifetime := time.Duration(result.KeyLifetimeMs) * time.Millisecond
 	switch code := result.Error.GetCode(); {
 	case result.Error == nil:
-		f.completeAppend(source, node.AppendResult{Offset: result.Offset, Duplicate: result.Duplicate})
+		f.completeAppend(source, node.AppendResult{Offset: result.Offset, Duplicate: result.Duplicate, KeyLifetime: keyLifetime})
 	case code == weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, code == weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		code == weirv1.ErrorCode_ERROR_CODE_TIMEOUT && result.Error.LeaderAddress != "":
 		f.followHint(source.log, l.node, result.Error.LeaderAddress)
 		f.holdResult(source, result.Error)
 		f.releaseResults(source.log)
 	default:
-		f.failAppend(source, result.Error)
+		f.completeAppend(source, node.AppendResult{Err: result.Error, KeyLifetime: keyLifetime})
 	}
 }
 
