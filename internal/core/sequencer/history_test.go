@@ -89,6 +89,8 @@ func TestNextRecordsSkipToTheMinOffset(t *testing.T) {
 	require.Equal(t, Gaps{{0, 100}, {101, 200}}, l.state.Gaps())
 	require.Equal(t, OutcomeInvalid, l.commit(EncodeSetCursor("c", 102)).Outcome)
 	require.Equal(t, OutcomeExecuted, l.commit(EncodeSetCursor("c", 101)).Outcome)
+	l.commit(EncodeTrim(101))
+	require.EqualValues(t, 200, l.state.FirstOffset(), "a trim to the start of a gap passes it")
 	l.commit(EncodeTrim(201))
 	require.EqualValues(t, 2, l.state.Gaps().CountRecords(0, l.state.NextOffset()), "the lag of a cursor that retention has passed")
 }

@@ -45,6 +45,7 @@ func (s *logState) executeTrim(payload *Payload, offset uint64) {
 		}
 		s.firstOffset, s.firstBytes = offset, totalBytes
 	}
+	s.firstOffset = s.history.gaps.Skip(s.firstOffset)
 	s.sealTrimmedSegment()
 }
 

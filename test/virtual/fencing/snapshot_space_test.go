@@ -148,8 +148,11 @@ func TestRecoveryFromAReplicaThatFreedRecordsWithLiveKeysExpiresThem(t *testing.
 		for _, node := range f.Nodes {
 			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
 			require.NoError(t, err)
-			require.EqualValues(t, 1, page.FirstOffset)
 			require.Equal(t, []string{"later"}, listValues(page.Records))
+			require.Equal(t, page.Records[0].Offset, page.FirstOffset)
+			require.Equal(t, []string{"later"}, listValues(f.readPage(node, 1).Records), "only offset 0 has expired")
+			_, err = node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog, From: new(uint64(0))})
+			requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, err)
 		}
 	})
 }
