@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func createLog(state *State, name string) *State {
@@ -91,4 +92,20 @@ func TestNameThatWasDeletedDuringAnUpgradeWaitsForItsEnd(t *testing.T) {
 func TestNameWithoutRoomForOffsetsIsRefused(t *testing.T) {
 	state := deleteLog(newTestState(), "payments", new(uint64(maxFirstOffset)))
 	require.ErrorIs(t, state.CheckNameReuse("payments"), ErrPrecondition)
+}
+
+func TestRecoveryBelowClusterVersion4SkipsTheLostOffsets(t *testing.T) {
+	state := newTestState()
+	state.clusterVersion = ids.ClusterVersion3
+	recovery := Recovery{Offset: 7, Nonce: state.GenerateRecoveryNonce()}
+	resumeOffset := state.ChooseResumeOffset(state.LogByName("payments"), recovery)
+	knownbug.ExpectFailure(t, "former-offsets", func(t require.TestingT) { require.Greater(t, resumeOffset, recovery.Offset) })
+}
+
+func TestNameThatV030HasDeletedContinuesAfterItsOffsets(t *testing.T) {
+	state := newTestState()
+	state.clusterVersion = ids.ClusterVersion3
+	state = deleteLog(state, "payments", nil).Apply(&Delta{ClusterVersion: ids.ClusterVersion4})
+	firstOffset := findFirstOffset(state, "payments")
+	knownbug.ExpectFailure(t, "former-offsets", func(t require.TestingT) { require.Positive(t, firstOffset) })
 }
