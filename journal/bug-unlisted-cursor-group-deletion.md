@@ -16,5 +16,6 @@ So a cursor was the group's offset for one request and not for the others. The f
   monitor's request could have locked a group out. Fetched topics have their own list, on which only a deletion needs rights.
 - A client that lacks the right `cursor` on the topic adds nothing.
 - **What remains, by that definition:** a cursor in a topic that the group has neither fetched nor committed is not yet its offset. A deletion keeps it, and the
-  group's next consumer of that topic starts there.
+  group's next consumer of that topic starts there. Deleting a group log forgets the group's topics, with the same effect on committed offsets. The deletion then reports success
+  from partial knowledge, so it stays a known issue (`TestGroupDeletionRemovesACursorThatWasNeverFetched`).
 - **Tests:** `TestGroupDeletionRemovesACursorThatNoCommitCreated`, `TestLaterCoordinatorListsAFetchedCursor` and `TestOnlyADeletionNeedsRightsOnAFetchedCursor`.

@@ -68,3 +68,13 @@ second 450 by `OffsetsInitializer.timestamp`. Each cell is one run, on three wei
 | With metadata too | Ten windows of 60, each once | Ten windows of 60 | 30, 60, 60 |
 
 The Streams case takes 10 s, and is `TestKafkaStreamsEmitsEachBackfilledWindowOnce`.
+
+## Independent test
+
+The [model of the offsets](offset-reuse.md#independent-test) also checked each record's timestamp, and 27 searches by time after each step. It found no wrong answer. On real nodes:
+
+- Batches within 20 bytes of 1 MiB, of 71,605 to 117,417 empty or one-byte records, were stored with three spacings of timestamps.
+- A retry got its original offset across the rolling upgrade from ffa0747, and after a change to `LogAppendTime`.
+- The lowest and highest 64-bit timestamps came back unchanged. Go's zero time, -62135596800000, looks absent in the Go client and `weir read`.
+- 100 concurrent OffsetFetch requests for 2,000 partitions raised a node's peak to 395 of 512 MiB with 4 KiB of metadata each, and to 220 MiB without. Their admission does not count metadata.
+- 150 connections each sent a Fetch of 15 s and then 900 KB in a Produce request. Only 37 of those were stored. Another producer's small batch took 20 ms, and its large one 3 s.

@@ -71,8 +71,33 @@ their consumer is a Go client, whose generation covers that case. Only the named
 
 A store without its WAL had lost its gaps, and an archive counted 10^14 records. Both now find the gaps in the frames.
 
+## Independent test
+
+It ran on real nodes. A model chose appends over HTTP and Kafka, forced recoveries that lost records, plain and forced deletions, kills of all nodes, retention and
+changes of the timestamp type, with segments of 64 KiB. After each step it compared reads, fetches, searches by time, key lookups, lags and repeated keys with its own records, and
+sent the offsets of lost and deleted records. It ran on five nodes, on one that was restored from copies, and after a rolling upgrade from ffa0747.
+
+| Found | Cause | Fix |
+|---|---|---|
+| A cursor's lag was 3.6 × 10^14 | A trim dropped the gaps below the first offset, although cursors can be older | Gaps stay. A log has one for each recovery at most, and one for its creation. |
+| A Sarama group read 0 of a recreated topic's 100 records, without an error | Its offset 0 was below the earliest offset, so it reset to the end | OffsetFetch returns the end of the gap. Reporting the gap's start as the earliest offset would inflate every count of records. |
+| Java's `commitSync` timed out for as long as one partition of a recreated topic was empty | Fetch accepted the former offset and OffsetCommit refused it. v0.3.0 made the consumer reset it. | Both treat it as 0 |
+| `weir append --expected-offset` failed after its first batch | It counted from the expected offset | It continues from the result |
+| The first offset was a gap's start or its end, by the order of a trim and an append | Only the append passed the gap | The trim does too |
+
+These held:
+
+- No offset was used twice in 32,566 appends that raced with deletions under kills, freezes and slow fsyncs. Every one of those deletions found its log's end.
+- 20,000 deleted names and a crash: the 2,000 oldest and the 2,000 newest all continued above their offsets, and no new name started above 0.
+- With the skip raised to 10^16, Java, librdkafka, franz-go, kafka-python, Sarama and KafkaJS read every record across two gaps. A running franz-go reported `UNKNOWN_TOPIC_ID`.
+- `weir bench --verify`, `weir verify`, archives and the curl example, on recreated or recovered logs.
+
+The gap alone now refuses the offsets in the older tests of recovery generations. `TestOffsetThatAnUncommittedRecordOfTheSurvivorSharesIsRefused` has a case without one,
+and fails if the client sends no generation.
+
 ## What remains
 
 - A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.
 - Nothing records a deletion by v0.3.0.
-- Kafka's tools compute lag by subtraction, and show about 10^14 for a group that has not passed a recovery.
+- Kafka's tools compute lag by subtraction, and show about 10^14 for a group with unread records before a recovery.
+- Sarama asks for its group's offset and then for the earliest. It still resets if a recreated topic gets its first record between the two.
