@@ -77,4 +77,5 @@ The [model of the offsets](offset-reuse.md#independent-test) also checked each r
 - A retry got its original offset across the rolling upgrade from ffa0747, and after a change to `LogAppendTime`.
 - The lowest and highest 64-bit timestamps came back unchanged. Go's zero time, -62135596800000, looks absent in the Go client and `weir read`.
 - 100 concurrent OffsetFetch requests for 2,000 partitions raised a node's peak to 395 of 512 MiB with 4 KiB of metadata each, and to 220 MiB without. Their admission does not count metadata.
-- 150 connections each sent a Fetch of 15 s and then 900 KB in a Produce request. Only 37 of those were stored. Another producer's small batch took 20 ms, and its large one 3 s.
+- 150 connections each sent a Fetch of 15 s and then 900 KB in a Produce request. A waiting request holds its memory, so the node closed 113 of them without storing or acknowledging
+  their records, where ffa0747 refused 108 with `NOT_ENOUGH_REPLICAS`. Another producer's small batch took 10 ms and its large one 3.7 s; ffa0747 refused both.
