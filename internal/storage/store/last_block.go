@@ -70,8 +70,8 @@ func (s *segment) restoreLastBlock(durable Position, fileEnd uint64, lastBlock [
 		return err
 	}
 	// Valid frames stay: they are a repair of what was copied, or another history, which checkHistory reports.
-	if _, err := s.scanUpTo(durable, fileEnd); !errors.Is(err, ErrCorrupt) {
-		return err
+	if end, err := s.scanUpTo(durable, fileEnd); end.Byte >= durable.Byte || !errors.Is(err, ErrCorrupt) {
+		return ignoreCorrupt(err)
 	}
 	s.writeCount++
 	return s.data.overwriteBlocks(lastBlock, blockStart)

@@ -57,3 +57,14 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 		durable = checkpoint{Extent{End: end}, lastBlock}
 	}
 }
+
+func TestCheckpointWithADamagedLastBlockDoesNotUndoItsRepair(t *testing.T) {
+	m, s := createKeyedStore(t, version2Format, "a")
+	lastBlock, err := s.ReadLastBlock(m.getEnd())
+	require.NoError(t, err)
+	lastBlock[len(lastBlock)-1] ^= 1
+	directory, _ := openStores(t, Options{FS: s.directory.options.FS}, 0)
+	s, err = directory.OpenCheckpoint(s.name, s.Extent(), lastBlock, 0)
+	require.NoError(t, err)
+	requireQueriesAroundDamage(t, m, s, 0)
+}

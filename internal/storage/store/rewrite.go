@@ -29,14 +29,16 @@ func (s *Store) CutSegment(ctx context.Context, class iosched.Class, start Posit
 // manifest entry, a missing file has no name, so Repair writes its frames to the previous one. They stay there after a failure.
 func (s *Store) separateMissingSegments(repaired Chunk) {
 	var names []segmentName
+	// Only the first segment can begin without its header.
+	storeStart := s.Extent().Start
 	_, _, _ = visitFrames(repaired.Frames, repaired.Start, noSalt, math.MaxUint64, func(start Position, f frame) bool {
-		if f.kind() == kindHeader {
+		if f.kind() == kindHeader || (!f.isVersion1() && start == storeStart) {
 			names = append(names, segmentName{start, selectSalt(s.name.Log, start, f)})
 		}
 		return true
 	})
 	for _, name := range slices.Backward(names) {
-		isMisplaced := func(v view) bool { return v.segmentName != name && !s.isInspection }
+		isMisplaced := func(v view) bool { return (v.start != name.start || !v.salt.hasVersion2()) && !s.isInspection }
 		if v, err := s.closeSegment(name.start, isMisplaced); err == nil && isMisplaced(v) {
 			_ = s.rewriteSegment(context.Background(), iosched.Apply, v, name)
 		}

@@ -195,16 +195,19 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	s.clearDamage(end.Byte, ^uint64(0))
 	s.truncationCount++
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
-	writtenBytes := active.buffer.start
 	s.mutex.Unlock()
-	err := active.data.shrink(writtenBytes)
 	s.flushMutex.Unlock()
 
 	s.discardSegments(dropped)
 	beforeRemoval(dropped)
+	var err error
 	for _, current := range slices.Backward(dropped) {
 		err = errors.Join(err, current.remove())
 	}
-	s.directory.isDirty.Store(true)
-	return errors.Join(err, active.blocks.unlink(), active.sealed.unlink(), active.data.sync(), s.directory.Sync())
+	// Open trusts a sealed index, so that must be gone before any of its frames.
+	err = errors.Join(err, active.blocks.unlink(), active.sealed.unlink(), s.directory.syncRenames())
+	s.flushMutex.Lock()
+	err = errors.Join(err, active.data.shrink(active.buffer.start))
+	s.flushMutex.Unlock()
+	return errors.Join(err, active.data.sync())
 }
