@@ -58,3 +58,5 @@ an append costs 4.3 packets and 1.5 group commits at 40,000/s. The disks are nev
 
 **What stands in the way,** in order: the reactions of many publishers; then group commits and peer frames that are 7 to 10 times as frequent as a period of 10 ms needs; then one exchange per append. An entry node does not
 remove the last: at 60 nodes it has 28 appends a second for each leader, so it adds an exchange unless it waits.
+
+**The second question.** On six nodes an entry node batches well, and on 60 it may double the messages. Which path serves 3,000 publishers there, and does it hold through the loss of a zone?

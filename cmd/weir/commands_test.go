@@ -49,7 +49,9 @@ func TestLogCommands(t *testing.T) {
 	weir.requireSuccess("log", "delete", "orders", "--yes")
 	require.NotContains(t, weir.requireSuccess("log", "list"), "orders")
 	weir.requireSuccess("log", "create", "orders")
-	require.Equal(t, "0\n", weir.withStdin("d\n").requireSuccess("append", "orders"))
+	// The deleted log ended at offset 3, which a consumer may hold.
+	require.Equal(t, "4\n", weir.withStdin("d\n").requireSuccess("append", "orders"))
+	require.Equal(t, "d\n", weir.requireSuccess("read", "orders"))
 }
 
 func TestHTTPInterface(t *testing.T) {
