@@ -42,8 +42,9 @@ func newEncodedBatch(sizeBytes int) *encodedBatch {
 
 // appendEnvelope holds the fields of a StreamAppend that the client chooses.
 type appendEnvelope struct {
-	// log is the name, if logID is 0.
+	// log and logIDLimit identify the log if logID is 0.
 	log                string
+	logIDLimit         uint64
 	logID              uint64
 	recoveryGeneration uint32
 	timeout            time.Duration
@@ -160,6 +161,7 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	message := &e.message
 	message.RequestId = requestID
 	message.Log = envelope.log
+	message.LogIdLimit = envelope.logIDLimit
 	message.LogId = envelope.logID
 	message.MinKeyWindowMs = uint32(min(envelope.minKeyWindow.Milliseconds(), math.MaxUint32))
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))

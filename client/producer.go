@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -71,6 +72,8 @@ type producer struct {
 	// unnumbered, if not nil, is the append without a number of which an attempt may be stored until its deadline.
 	unnumbered *pendingAppend
 
+	// logIDLimit, if not 0, is above the ID of any log that the attempts by name can have reached.
+	logIDLimit uint64
 	// target.session is nil until the round has selected a node. target.logID outlives the round.
 	target      target
 	interrupted bool
@@ -308,7 +311,9 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	isExpiringAfterFailure := p.lastFailure != nil && p.client.config.retriesEnabled &&
 		pending.isNearDeadline(now+2*p.roundTripTime)
 	if envelope.logID == 0 {
+		p.logIDLimit = cmp.Or(p.logIDLimit, p.target.session.nextLogID.Load())
 		envelope.log = p.route.log
+		envelope.logIDLimit = p.logIDLimit
 	}
 	if pending.reliesOnKey {
 		envelope.producerID = 0

@@ -30,7 +30,10 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	failure := result.Error
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
 	if p.target.logID == 0 {
-		p.target.logID = p.route.getLogID() // The route precedes the result of an append that names its log.
+		// The route precedes the result of an append that names its log.
+		if logID := p.route.getLogID(); !p.isOtherLog(logID) {
+			p.target.logID = logID
+		}
 	}
 	switch {
 	case pending.reliesOnKey && mayOutliveKey(sent, result):
@@ -310,7 +313,7 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		p.resumeTime = now
 	case failure != nil:
 		p.awaitRouteChange(failure)
-	case selected.logID != p.target.logID && p.target.logID != 0:
+	case p.isOtherLog(selected.logID):
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
 		p.releaseSequences(0)
@@ -321,6 +324,14 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 	default:
 		p.target = selected
 	}
+}
+
+// isOtherLog reports whether logID is not that of the log to which the producer's attempts have gone.
+func (p *producer) isOtherLog(logID uint64) bool {
+	if p.target.logID == 0 {
+		return p.logIDLimit != 0 && logID >= p.logIDLimit
+	}
+	return logID != p.target.logID
 }
 
 // awaitRouteChange interrupts a round that found no node, until handleRouteChange.

@@ -68,6 +68,8 @@ type session struct {
 	hasManyClients atomic.Bool
 	// checksKeyWindows means that the cluster knows StreamAppend.min_key_window_ms.
 	checksKeyWindows atomic.Bool
+	// nextLogID is that of the latest response.
+	nextLogID atomic.Uint64
 	// transmitTime is the latest time.Duration at which the node responded while a probe had been on its way for the
 	// silence timeout. The appends before that probe were then still being transmitted.
 	transmitTime atomic.Int64
@@ -217,6 +219,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
 	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients || response.IsEntry
 	s.isEntry.Store(response.IsEntry)
+	s.nextLogID.Store(response.NextLogId)
 	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
 	s.adjustOverloadInterval(response.IsOverloaded && response.IsEntry)
 	s.streamCount = int(response.StreamCount)

@@ -75,3 +75,6 @@ A key first counted as protection for the whole timeout. It is not in three case
 | The window is lowered and raised between two attempts. The node compared only the catalog's present window. | The leader checks the period for which the log has all keys. |
 
 Extending a key at each match would have changed the replicated state, whose keys expire in offset order.
+
+An attempt that names its log had no tie to that log either. After a deletion and a new creation, a delayed attempt or a retry stored the append again in the new log.
+All attempts by name now carry one bound on the log's ID, so a log that is newer than the client's last response costs a lookup.

@@ -56,10 +56,11 @@ func (a *appendStream) resolveName(state *catalog.State, request *weirv1.StreamA
 		return errAppendDenied
 	}
 	log := state.LogByName(request.Log)
-	if log == nil || catalog.IsInternalLog(log.Name) {
+	if log == nil || catalog.IsInternalLog(log.Name) || (request.LogIdLimit != 0 && uint64(log.ID) >= request.LogIdLimit) {
 		return errUnresolvedName
 	}
 	request.Log = ""
+	request.LogIdLimit = 0
 	request.LogId = uint64(log.ID)
 	request.RecoveryGeneration = cmp.Or(request.RecoveryGeneration, log.ComputeRecoveryGeneration())
 	a.mutex.Lock()
@@ -93,6 +94,7 @@ func (a *appendStream) getsNotices() bool { return a.isVersioned && !a.isEntry }
 func (a *appendStream) setEntryFields(response *weirv1.AppendStreamResponse, now time.Duration) {
 	state := a.service.cluster.Catalog()
 	response.IsEntry = true
+	response.NextLogId = uint64(state.NextLogID)
 	response.StreamCount = uint32(a.service.heartbeats.streamCount.Load())
 	if localNode := a.service.localNode(); localNode != nil {
 		for _, log := range a.namedLogs {

@@ -619,7 +619,10 @@ type StreamAppend struct {
 	// AppendResult.key_lifetime_ms. It needs a cluster_version of at least 4.
 	MinKeyWindowMs uint32 `protobuf:"varint,11,opt,name=min_key_window_ms,json=minKeyWindowMs,proto3" json:"min_key_window_ms,omitempty"`
 	// Only between nodes: identifies the token of a forwarded append, whose rights the leader checks again.
-	TokenHash     string `protobuf:"bytes,12,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	TokenHash string `protobuf:"bytes,12,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	// If not 0, log names only a log with a lower ID, and otherwise gets NOT_FOUND. Give all attempts of an append the same
+	// AppendStreamResponse.next_log_id, so that none is stored in a later log of that name.
+	LogIdLimit    uint64 `protobuf:"varint,13,opt,name=log_id_limit,json=logIdLimit,proto3" json:"log_id_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +741,13 @@ func (x *StreamAppend) GetTokenHash() string {
 	return ""
 }
 
+func (x *StreamAppend) GetLogIdLimit() uint64 {
+	if x != nil {
+		return x.LogIdLimit
+	}
+	return 0
+}
+
 // AppendStreamResponse without results is a heartbeat.
 type AppendStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +782,9 @@ type AppendStreamResponse struct {
 	// With is_entry: the number of the node's append streams.
 	StreamCount uint32 `protobuf:"varint,13,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// With is_entry: the routes of the logs that appends have named.
-	Routes        []*Route `protobuf:"bytes,14,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*Route `protobuf:"bytes,14,rep,name=routes,proto3" json:"routes,omitempty"`
+	// With is_entry: the logs that the node knows have lower IDs, and later ones do not.
+	NextLogId     uint64 `protobuf:"varint,15,opt,name=next_log_id,json=nextLogId,proto3" json:"next_log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +915,13 @@ func (x *AppendStreamResponse) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetNextLogId() uint64 {
+	if x != nil {
+		return x.NextLogId
+	}
+	return 0
 }
 
 type AppendResult struct {
@@ -2520,7 +2539,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\\\n" +
 	"\x13AppendStreamRequest\x12/\n" +
 	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xd7\x03\n" +
+	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xf9\x03\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -2538,8 +2557,10 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	" \x01(\tR\x03log\x12)\n" +
 	"\x11min_key_window_ms\x18\v \x01(\rR\x0eminKeyWindowMs\x12\x1d\n" +
 	"\n" +
-	"token_hash\x18\f \x01(\tR\ttokenHashB\x12\n" +
-	"\x10_expected_offset\"\xaa\x04\n" +
+	"token_hash\x18\f \x01(\tR\ttokenHash\x12 \n" +
+	"\flog_id_limit\x18\r \x01(\x04R\n" +
+	"logIdLimitB\x12\n" +
+	"\x10_expected_offset\"\xca\x04\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2557,7 +2578,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\bis_entry\x18\v \x01(\bR\aisEntry\x12+\n" +
 	"\x11standby_addresses\x18\f \x03(\tR\x10standbyAddresses\x12!\n" +
 	"\fstream_count\x18\r \x01(\rR\vstreamCount\x12&\n" +
-	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\"\xb1\x01\n" +
+	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12\x1e\n" +
+	"\vnext_log_id\x18\x0f \x01(\x04R\tnextLogId\"\xb1\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +

@@ -552,6 +552,11 @@ func (m *StreamAppend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogIdLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogIdLimit))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.TokenHash) > 0 {
 		i -= len(m.TokenHash)
 		copy(dAtA[i:], m.TokenHash)
@@ -662,6 +667,11 @@ func (m *AppendStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextLogId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextLogId))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
@@ -2384,6 +2394,9 @@ func (m *StreamAppend) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LogIdLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIdLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2449,6 +2462,9 @@ func (m *AppendStreamResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NextLogId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextLogId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4620,6 +4636,25 @@ func (m *StreamAppend) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TokenHash = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIdLimit", wireType)
+			}
+			m.LogIdLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5062,6 +5097,25 @@ func (m *AppendStreamResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextLogId", wireType)
+			}
+			m.NextLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10276,6 +10330,25 @@ func (m *StreamAppend) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TokenHash = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIdLimit", wireType)
+			}
+			m.LogIdLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10726,6 +10799,25 @@ func (m *AppendStreamResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) er
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextLogId", wireType)
+			}
+			m.NextLogId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,10 +71,14 @@ func addIdleClients(t *testing.T, c *virtual.Cluster) {
 
 // newClientOf returns a client that is given only server.
 func newClientOf(c *virtual.Cluster, server *virtual.Node, options ...client.Option) *client.Client {
+	return newClientOnHost(c, publisherHost, server, options...)
+}
+
+func newClientOnHost(c *virtual.Cluster, host string, server *virtual.Node, options ...client.Option) *client.Client {
 	all := c.Nodes
 	c.Nodes = []*virtual.Node{server}
 	defer func() { c.Nodes = all }()
-	return c.NewClient(publisherHost, options...)
+	return c.NewClient(host, options...)
 }
 
 func withEntryHeader(ctx context.Context) context.Context {
