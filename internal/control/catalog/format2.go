@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -153,6 +154,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		SettingsVersion:        l.SettingsVersion,
 		FirstOffset:            l.FirstOffset,
 		SettingsHistoryId:      l.SettingsHistoryID,
+		InheritedLimits:        uint32(l.InheritedLimits),
 		Deleting:               l.Deleting,
 		ShrinkTerm:             l.ShrinkTerm,
 		PartitionCount:         int64(l.PartitionCount),
@@ -197,6 +199,7 @@ func parseLog(message *catalogv1.Log) Log {
 		},
 	}
 	log.SettingsVersion, log.SettingsHistoryID = message.SettingsVersion, message.SettingsHistoryId
+	log.InheritedLimits = sequencer.LimitSet(message.InheritedLimits)
 	if len(log.Voters) == 0 {
 		log.Voters = log.InitialVoters
 	}

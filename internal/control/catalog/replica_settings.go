@@ -28,12 +28,25 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
 		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset,
 	}
-	if !s.AreSettingsInherited(log) {
-		settings.Revision.Version = log.SettingsVersion
+	if log.SettingsHistoryID == s.HistoryID() {
+		settings.Revision.Version, settings.Revision.InheritedLimits = log.SettingsVersion, log.InheritedLimits
 	}
 	return settings
 }
 
-// AreSettingsInherited reports whether the catalog was recovered since the last update of the settings of log. The
-// recovery may have lost a later update that the log itself has, even after a carry-over.
-func (s *State) AreSettingsInherited(log *Log) bool { return log.SettingsHistoryID != s.HistoryID() }
+// GetInheritedLimits returns the limits of log that no update has named since the last recovery of the catalog. The
+// recovery may have lost a raise of them that the log itself has, even after a carry-over.
+func (s *State) GetInheritedLimits(log *Log) sequencer.LimitSet {
+	if log.SettingsHistoryID != s.HistoryID() {
+		return sequencer.AllLimits
+	}
+	return log.InheritedLimits
+}
+
+// RecordNamedLimits records in log, which is to be committed on s, that an update has set named. The log may have other
+// values than the catalog for an inherited limit, so an equal value is a change too.
+func (s *State) RecordNamedLimits(log *Log, named sequencer.LimitSet) {
+	if inherited := s.GetInheritedLimits(log); inherited&named != 0 {
+		log.SettingsVersion, log.SettingsHistoryID, log.InheritedLimits = s.Version+1, s.HistoryID(), inherited&^named
+	}
+}

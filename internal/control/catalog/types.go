@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -125,6 +126,8 @@ type Log struct {
 	FirstOffset uint64
 	// SettingsHistoryID is the State.HistoryID in which an update last named Settings, from cluster version 4 on.
 	SettingsHistoryID uint64
+	// InheritedLimits are those that no update in SettingsHistoryID has named. Read them with State.GetInheritedLimits.
+	InheritedLimits sequencer.LimitSet
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.

@@ -141,7 +141,8 @@ func TestOnlyALaterRevisionChangesTheLimits(t *testing.T) {
 	other := Settings{Retention: Retention{MaxBytes: 1}, KeyWindow: 9}
 	raised := Settings{Retention: Retention{MaxBytes: 5}, KeyWindow: 9}
 	for revision, expected := range map[Revision]Settings{
-		{1, 4}: current, {1, 5}: current, {0, 9}: current, {1, 6}: other, {2, 1}: other, {2, 0}: raised,
+		{1, 4, 0}: current, {1, 5, 0}: current, {0, 9, 0}: current, {1, 6, 0}: other, {2, 1, 0}: other, {2, 0, 0}: raised,
+		{2, 1, LimitMaxBytes}: raised, {2, 1, LimitMaxAge | LimitKeyWindow}: other,
 	} {
 		if expected != current {
 			expected.Revision = revision
@@ -149,6 +150,20 @@ func TestOnlyALaterRevisionChangesTheLimits(t *testing.T) {
 		proposed := other
 		proposed.Revision, proposed.SegmentBytes, expected.SegmentBytes = revision, 7, 7
 		require.Equal(t, expected, current.Merge(proposed), "revision=%+v", revision)
+	}
+}
+
+func TestEntryLowersNoInheritedLimit(t *testing.T) {
+	high := Settings{Retention: Retention{MaxBytes: 9, MaxAge: 9}, KeyWindow: 9, Revision: Revision{Version: 1 << 20}}
+	for inherited, expected := range map[LimitSet][3]int{
+		LimitMaxBytes: {9, 1, 1}, LimitMaxAge: {1, 9, 1}, LimitKeyWindow: {1, 1, 9}, AllLimits: {9, 9, 9},
+	} {
+		l := createUpgradedLog(t)
+		l.commit(EncodeSettings(high))
+		revision := Revision{HistoryID: 1, Version: 1, InheritedLimits: inherited}
+		l.commit(EncodeSettings(Settings{Retention: Retention{MaxBytes: 1, MaxAge: 1}, KeyWindow: 1, Revision: revision}))
+		actual := l.state.Settings()
+		require.Equal(t, expected, [3]int{int(actual.Retention.MaxBytes), int(actual.Retention.MaxAge), int(actual.KeyWindow)})
 	}
 }
 

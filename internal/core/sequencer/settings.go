@@ -34,7 +34,20 @@ type Revision struct {
 	HistoryID uint64
 	// Version is the catalog's version with the change, or 0 if no update in that history has named the settings.
 	Version uint64
+	// InheritedLimits are those that no update in that history has named. Version 0 stands for AllLimits.
+	InheritedLimits LimitSet
 }
+
+// LimitSet is a set of the settings that a change can lower. Its values are stored.
+type LimitSet uint8
+
+// The elements of a LimitSet.
+const (
+	LimitMaxBytes LimitSet = 1 << iota
+	LimitMaxAge
+	LimitKeyWindow
+	AllLimits = LimitMaxBytes | LimitMaxAge | LimitKeyWindow
+)
 
 // IsAfter reports whether r is a later change than other.
 func (r Revision) IsAfter(other Revision) bool {
@@ -57,20 +70,31 @@ func (s Settings) Merge(proposed Settings) Settings {
 	s.SegmentBytes, s.SegmentAge = proposed.SegmentBytes, proposed.SegmentAge
 	isInherited := proposed.Revision.Version == 0
 	if !isInherited && proposed.Revision.IsAfter(s.Revision) {
-		return proposed
+		return proposed.raiseLimits(s, proposed.Revision.InheritedLimits)
 	}
 	if !isInherited || s.Revision.IsAfter(proposed.Revision) {
 		return s
 	}
-	raised := s
-	raised.Retention.MaxBytes = chooseHigherLimit(s.Retention.MaxBytes, proposed.Retention.MaxBytes)
-	raised.Retention.MaxAge = chooseHigherLimit(s.Retention.MaxAge, proposed.Retention.MaxAge)
-	raised.KeyWindow = max(s.KeyWindow, proposed.KeyWindow)
+	raised := s.raiseLimits(proposed, AllLimits)
 	// A recovery of the catalog thereby costs no entry in the logs that it does not concern.
 	if raised != s {
 		raised.Revision = proposed.Revision
 	}
 	return raised
+}
+
+// raiseLimits returns s with each of limits at least as high as in other.
+func (s Settings) raiseLimits(other Settings, limits LimitSet) Settings {
+	if limits&LimitMaxBytes != 0 {
+		s.Retention.MaxBytes = chooseHigherLimit(s.Retention.MaxBytes, other.Retention.MaxBytes)
+	}
+	if limits&LimitMaxAge != 0 {
+		s.Retention.MaxAge = chooseHigherLimit(s.Retention.MaxAge, other.Retention.MaxAge)
+	}
+	if limits&LimitKeyWindow != 0 {
+		s.KeyWindow = max(s.KeyWindow, other.KeyWindow)
+	}
+	return s
 }
 
 // chooseHigherLimit treats 0 as no limit.
@@ -88,14 +112,14 @@ func EncodeSettings(settings Settings) []byte {
 
 func appendSettings(data []byte, s Settings) []byte {
 	return appendVarints(data, s.Retention.MaxBytes, uint64(s.Retention.MaxAge), uint64(s.KeyWindow),
-		s.Revision.HistoryID, s.Revision.Version, s.SegmentBytes, uint64(s.SegmentAge))
+		s.Revision.HistoryID, s.Revision.Version, uint64(s.Revision.InheritedLimits), s.SegmentBytes, uint64(s.SegmentAge))
 }
 
 func (d *stateDecoder) readSettings() Settings {
 	settings := Settings{
 		Retention:    Retention{MaxBytes: d.readUint(), MaxAge: d.readDuration()},
 		KeyWindow:    d.readDuration(),
-		Revision:     Revision{HistoryID: d.readUint(), Version: d.readUint()},
+		Revision:     Revision{HistoryID: d.readUint(), Version: d.readUint(), InheritedLimits: LimitSet(d.readUint())},
 		SegmentBytes: d.readUint(), SegmentAge: d.readDuration(),
 	}
 	d.failed = d.failed || settings.KeyWindow <= 0 || settings.KeyWindow > MaxDuration

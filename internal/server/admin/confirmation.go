@@ -21,9 +21,10 @@ func (s *Service) checkLosslessUpdate(ctx context.Context, state *catalog.State,
 		losses = append(losses, fmt.Sprintf("removes %d of %d replicas, so that one disk failure loses every record",
 			current.ReplicaCount-1, current.ReplicaCount))
 	}
+	former, next := getKnownRetention(state, current), getKnownRetention(state, updated)
 	tightened := catalog.Settings{
-		RetentionBytes: selectTightenedLimit(current.Settings.RetentionBytes, updated.Settings.RetentionBytes),
-		RetentionAge:   selectTightenedLimit(current.Settings.RetentionAge, updated.Settings.RetentionAge),
+		RetentionBytes: selectTightenedLimit(former.MaxBytes, next.MaxBytes),
+		RetentionAge:   selectTightenedLimit(former.MaxAge, next.MaxAge),
 	}
 	if loss := s.describeRetentionLoss(ctx, state, current, tightened); loss != "" {
 		losses = append(losses, loss)
@@ -33,6 +34,18 @@ func (s *Service) checkLosslessUpdate(ctx context.Context, state *catalog.State,
 	}
 	return fmt.Errorf("%w: this change of log %q %s; repeat it with --yes (confirm in the API) to accept that",
 		catalog.ErrPrecondition, current.Name, strings.Join(losses, ", and "))
+}
+
+// getKnownRetention omits the inherited limits of log, in place of which the log itself may have any higher ones.
+func getKnownRetention(state *catalog.State, log *catalog.Log) (retention sequencer.Retention) {
+	inherited := state.GetInheritedLimits(log)
+	if inherited&sequencer.LimitMaxBytes == 0 {
+		retention.MaxBytes = log.Settings.RetentionBytes
+	}
+	if inherited&sequencer.LimitMaxAge == 0 {
+		retention.MaxAge = log.Settings.RetentionAge
+	}
+	return retention
 }
 
 // selectTightenedLimit returns updated if it is stricter than current, and otherwise zero, which is no limit.

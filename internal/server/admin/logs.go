@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/placement"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -181,6 +182,9 @@ func placeLogs(
 		}
 		logs[i] = catalog.NewLog(state.NextLogID+ids.LogID(i), name, nodes)
 		logs[i].Settings = settings
+		if state.ClusterVersion() >= ids.ClusterVersion4 {
+			logs[i].SettingsHistoryID = state.HistoryID()
+		}
 		destinations = append(destinations, nodes...)
 	}
 	return logs, state.CheckCapacity(len(logs), destinations)
@@ -212,9 +216,22 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 	})
 }
 
+func collectNamedLimits(request *weirv1.UpdateLogRequest) (named sequencer.LimitSet) {
+	if request.RetentionBytes != nil {
+		named |= sequencer.LimitMaxBytes
+	}
+	if request.RetentionMs != nil {
+		named |= sequencer.LimitMaxAge
+	}
+	if request.IdempotencyWindowMs != nil {
+		named |= sequencer.LimitKeyWindow
+	}
+	return named
+}
+
 // namesSettings reports whether request sets a field of catalog.Settings.
 func namesSettings(request *weirv1.UpdateLogRequest) bool {
-	return cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil || request.KafkaLogAppendTime != nil
+	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil
 }
 
 // changeSettings gives log, which is to be committed on state, the settings that request names.
@@ -231,9 +248,8 @@ func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.Upda
 		// Equal values may repeat a change that was not confirmed.
 		return fmt.Errorf("%w: the settings of log %q cannot change at cluster version %d; repeat the change after all nodes are upgraded",
 			catalog.ErrPrecondition, log.Name, version)
-	case version >= ids.ClusterVersion4 && state.AreSettingsInherited(log):
-		// The log may have other settings than the catalog, so equal values are a change too.
-		log.SettingsVersion, log.SettingsHistoryID = state.Version+1, state.HistoryID()
+	case version >= ids.ClusterVersion4:
+		state.RecordNamedLimits(log, collectNamedLimits(request))
 	}
 	return nil
 }

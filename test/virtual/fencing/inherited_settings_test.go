@@ -2,7 +2,9 @@ package fencing
 
 import (
 	"context"
+	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -61,5 +65,82 @@ func TestRecoveredCatalogLowersARetentionOnlyByAnUpdate(t *testing.T) {
 		page, err := survivor.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
 		require.NoError(t, err)
 		require.Equal(t, []string{"later", "last"}, listValues(page.Records))
+	})
+}
+
+// runWithLostRaise runs test once the log has a retention of an hour, and the only catalog has the earlier one of a minute.
+// The log has the records "shared" and "later", of which the first is 3 minutes old.
+func runWithLostRaise(t *testing.T, test func(t *testing.T, f fixture, survivor *virtual.Node)) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		survivor := f.ListOthers(replicas...)[0]
+		f.setRetention(replicas[0], time.Minute)
+		f.isolateAndRecover(survivor, catalogLog)
+		f.setRetention(replicas[0], time.Hour)
+		time.Sleep(3 * time.Minute)
+		f.appendValues(replicas[0], testLog, "later")
+		for _, node := range f.ListOthers(survivor) {
+			node.Stop()
+			names, err := node.Disk.Files().List(virtual.DataDirectory)
+			require.NoError(t, err)
+			for _, name := range names {
+				if strings.HasPrefix(name, datadir.CatalogFileName) {
+					require.NoError(t, node.Disk.Files().Remove(filepath.Join(virtual.DataDirectory, name)))
+				}
+			}
+		}
+		f.Network.Heal()
+		for _, node := range f.ListOthers(survivor) {
+			node.Start()
+			time.Sleep(healTime)
+		}
+		time.Sleep(healTime)
+		f.requireValues(testLog, "shared", "later")
+		test(t, f, survivor)
+	})
+}
+
+func TestUpdateAfterACatalogRecoveryLowersOnlyTheLimitsThatItNames(t *testing.T) {
+	t.Parallel()
+	runWithLostRaise(t, func(t *testing.T, f fixture, survivor *virtual.Node) {
+		for _, request := range []*weirv1.UpdateLogRequest{
+			{Name: testLog, IdempotencyWindowMs: new(uint64(10_000))},
+			{Name: testLog, RetentionBytes: new(uint64(1 << 30))},
+			{Name: testLog, KafkaLogAppendTime: new(true)},
+		} {
+			_, err := survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
+			require.NoError(t, err)
+			time.Sleep(2 * time.Minute)
+			f.requireValues(testLog, "shared", "later")
+		}
+		f.setRetention(survivor, time.Minute)
+		time.Sleep(2 * time.Second)
+		page, err := survivor.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
+		require.NoError(t, err)
+		require.Empty(t, page.Records)
+	})
+}
+
+func TestUpdateBelowTheLogsOwnRetentionNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	runWithLostRaise(t, func(t *testing.T, f fixture, survivor *virtual.Node) {
+		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(3 * time.Minute.Milliseconds()))}
+		_, err := survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.ErrorContains(t, err, "of its 2 records")
+		request.RetentionMs = new(uint64(time.Hour.Milliseconds()))
+		_, err = survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		f.requireValues(testLog, "shared", "later")
+	})
+}
+
+func TestDescriptionHasTheRetentionThatARecoveredCatalogHasLost(t *testing.T) {
+	t.Parallel()
+	runWithLostRaise(t, func(t *testing.T, f fixture, survivor *virtual.Node) {
+		description, err := survivor.Admin.DescribeLog(f.newContext(callTimeout), &weirv1.DescribeLogRequest{Name: testLog})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "inherited-limits", func(t require.TestingT) {
+			require.EqualValues(t, time.Hour.Milliseconds(), description.Settings.RetentionMs)
+		})
 	})
 }

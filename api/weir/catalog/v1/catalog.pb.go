@@ -492,6 +492,8 @@ type Log struct {
 	ShrinkTerm uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
 	// Set from cluster version 4 on.
 	SettingsHistoryId uint64 `protobuf:"varint,17,opt,name=settings_history_id,json=settingsHistoryId,proto3" json:"settings_history_id,omitempty"`
+	// Set from cluster version 4 on. The bits are 1 for retention_bytes, 2 for the age and 4 for the idempotency window.
+	InheritedLimits uint32 `protobuf:"varint,18,opt,name=inherited_limits,json=inheritedLimits,proto3" json:"inherited_limits,omitempty"`
 	// Set from cluster version 4 on.
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
 	// Set from cluster version 4 on.
@@ -645,6 +647,13 @@ func (x *Log) GetShrinkTerm() uint64 {
 func (x *Log) GetSettingsHistoryId() uint64 {
 	if x != nil {
 		return x.SettingsHistoryId
+	}
+	return 0
+}
+
+func (x *Log) GetInheritedLimits() uint32 {
+	if x != nil {
+		return x.InheritedLimits
 	}
 	return 0
 }
@@ -1119,7 +1128,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xcd\x05\n" +
+	" \x01(\tR\fkafkaAddress\"\xf8\x05\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1141,7 +1150,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vshrink_term\x18\x10 \x01(\x04R\n" +
 	"shrinkTerm\x12.\n" +
-	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12/\n" +
+	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12)\n" +
+	"\x10inherited_limits\x18\x12 \x01(\rR\x0finheritedLimits\x12/\n" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\x8c\x02\n" +
 	"\bRecovery\x12\x16\n" +

@@ -530,6 +530,13 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.InheritedLimits != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedLimits))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SettingsHistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsHistoryId))
 		i--
@@ -1323,6 +1330,9 @@ func (m *Log) SizeVT() (n int) {
 	}
 	if m.SettingsHistoryId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsHistoryId))
+	}
+	if m.InheritedLimits != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InheritedLimits))
 	}
 	if m.FirstOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstOffset))
@@ -3502,6 +3512,25 @@ func (m *Log) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettingsHistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLimits", wireType)
+			}
+			m.InheritedLimits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedLimits |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6579,6 +6608,25 @@ func (m *Log) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettingsHistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLimits", wireType)
+			}
+			m.InheritedLimits = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedLimits |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
