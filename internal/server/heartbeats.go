@@ -80,7 +80,7 @@ func (h *heartbeatSweeper) run(ctx context.Context) {
 	for interval := sweepInterval; ; {
 		select {
 		case <-ticker.C:
-			h.wakeStreams(cpusched.Read, h.listDueStreams(interval))
+			h.wakeStreams(h.listDueStreams(interval))
 			if next := h.selectSweepInterval(); next != interval {
 				interval = next
 				ticker.Reset(interval)
@@ -98,7 +98,7 @@ func (h *heartbeatSweeper) selectSweepInterval() time.Duration {
 	return sweepInterval
 }
 
-// listDueStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
+// listDueStreams uses the short interval for a connection with unread or unprocessed bytes, because the client's request for a
 // heartbeat may be waiting behind them. The heartbeat of a revoked token ends its stream.
 func (h *heartbeatSweeper) listDueStreams(interval time.Duration) (due []*appendStream) {
 	h.mutex.Lock()
@@ -108,7 +108,7 @@ func (h *heartbeatSweeper) listDueStreams(interval time.Duration) (due []*append
 			*silence = 0
 		} else {
 			*silence += interval
-			if *silence >= weirv1.IdleHeartbeatInterval-interval ||
+			if *silence >= weirv1.IdleHeartbeatInterval-interval || stream.connection.IsWaitingForCPU() ||
 				stream.connection.GetHeldBytes() > 0 || stream.caller.CheckRevocation(stream.service.cluster.Catalog()) != nil {
 				due = append(due, stream)
 			}
@@ -129,7 +129,7 @@ func (h *heartbeatSweeper) scheduleNotices() {
 // wakeVersionedStreams sends all notices that were added during one pass over the streams in the next one.
 func (h *heartbeatSweeper) wakeVersionedStreams() {
 	h.hasNewNotices.Store(false)
-	h.wakeStreams(cpusched.Append, h.listVersionedStreams())
+	h.wakeStreams(h.listVersionedStreams())
 	h.isWakeScheduled.Store(false)
 	if h.hasNewNotices.Load() {
 		h.scheduleNotices()
@@ -148,9 +148,9 @@ func (h *heartbeatSweeper) listVersionedStreams() (streams []*appendStream) {
 }
 
 // wakeStreams causes a response on each of streams, as the CPU has time for them.
-func (h *heartbeatSweeper) wakeStreams(class cpusched.Class, streams []*appendStream) {
+func (h *heartbeatSweeper) wakeStreams(streams []*appendStream) {
 	for group := range slices.Chunk(streams, wakesPerGrant) {
-		h.cpu.Acquire(cpusched.Work{Class: class, Tenant: wakeTenant, Cost: wakeCost * time.Duration(len(group))})
+		h.cpu.Acquire(cpusched.Work{Class: cpusched.Append, Tenant: wakeTenant, Cost: wakeCost * time.Duration(len(group))})
 		for _, stream := range group {
 			stream.wakeSender()
 		}

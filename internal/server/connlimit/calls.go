@@ -83,6 +83,9 @@ func (call *Call) Admit(class security.Class, caller security.Caller) error {
 	if err := c.AdmitCaller(class); err != nil {
 		return err
 	}
+	if class == security.ClassNode {
+		c.cpu.readStreak.Store(0)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !call.isAdmitted {

@@ -298,7 +298,9 @@ func (c *Connection) Pause() {
 }
 
 // TakePauseFlag reports whether the connection has paused since the last call. c may be nil.
-func (c *Connection) TakePauseFlag() bool { return c != nil && c.hasPaused.Swap(false) }
+func (c *Connection) TakePauseFlag() bool {
+	return c != nil && (c.hasPaused.Swap(false) || c.IsWaitingForCPU())
+}
 
 func (c *Connection) computeReadBytes() int {
 	if !c.isAdmitted.Load() {

@@ -49,7 +49,8 @@ var errLateHandshake = fmt.Errorf("the node had no CPU time for a handshake with
 type cpuAccount struct {
 	// unpaidCost is the time.Duration that was used since the latest grant.
 	unpaidCost atomic.Int64
-	// readStreak counts the calls since the latest append.
+	isWaiting  atomic.Bool
+	// readStreak counts the calls of clients since the latest append or call of a node.
 	readStreak atomic.Int64
 	// queueDelay is the result of QueueDelay.
 	queueDelay atomic.Int64
@@ -89,6 +90,9 @@ func (c *Connection) QueueDelay() time.Duration {
 	return time.Duration(c.cpu.queueDelay.Load())
 }
 
+// IsWaitingForCPU reports whether the connection has bytes that the node has no time to read.
+func (c *Connection) IsWaitingForCPU() bool { return c.cpu.isWaiting.Load() }
+
 // YieldCPU waits for a new grant if the connection has used up its last. Only the goroutine that reads may call it.
 func (c *Connection) YieldCPU() {
 	if time.Duration(c.cpu.unpaidCost.Load()) >= cpuSlice {
@@ -114,7 +118,9 @@ func (c *Connection) waitForCPU() error {
 }
 
 func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
+	c.cpu.isWaiting.Store(true)
 	wait = c.limiter.CPU.Acquire(work)
+	c.cpu.isWaiting.Store(false)
 	c.cpu.backlogWait += wait
 	c.cpu.undrainedWait.Add(int64(wait))
 	return wait
@@ -129,11 +135,12 @@ func (c *Connection) describeWork() cpusched.Work {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	work.Tenant = c.lastCaller.GetTokenName()
+	if c.isOfNode {
+		work.Tenant = nodeTenant
+	}
 	switch {
 	case !c.isAdmitted.Load():
 		work.Class, work.Tenant = cpusched.Connect, startedTenant
-	case c.isOfNode:
-		work.Tenant = nodeTenant
 	case c.cpu.readStreak.Load() > maxReadStreak:
 		work.Class = cpusched.Read
 	}

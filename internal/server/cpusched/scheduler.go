@@ -12,9 +12,9 @@ type Class uint8
 
 // The classes.
 const (
-	// Append is for the connections of publishers and of other nodes, and for leader notices.
+	// Append is for the connections of publishers and of other nodes, and for the notices and heartbeats of append streams.
 	Append Class = iota
-	// Read is for all other calls, and for the heartbeats of append streams.
+	// Read is for all other calls.
 	Read
 	// Connect is for a connection until its first authenticated call.
 	Connect
@@ -28,6 +28,9 @@ func (c Class) String() string { return [classCount]string{"append", "read", "co
 
 // weights divide the granted time among the classes that compete for it.
 var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 4}
+
+// quantumDivisors shorten the grants of a class. Each step of an append can wait behind a grant for reads, on every replica.
+var quantumDivisors = [classCount]time.Duration{Append: 1, Read: 4, Connect: 1, late: 1}
 
 // Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
 const Quantum = 800 * time.Microsecond
@@ -111,7 +114,7 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
 	if class.credit <= 0 && !s.isPolling {
-		class.credit += s.measureIdleTime(now)
+		class.credit += s.measureIdleTime(now) / quantumDivisors[work.Class]
 	}
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
@@ -173,7 +176,7 @@ func (s *Scheduler) grantWork() (hasWaiters bool) {
 		idleTime -= portion
 		for index := range s.classes {
 			if class := &s.classes[index]; class.waitingCount > 0 {
-				class.credit += portion * weights[index] / waitingWeight
+				class.credit += portion * weights[index] / waitingWeight / quantumDivisors[index]
 			}
 		}
 	}
