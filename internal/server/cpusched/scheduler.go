@@ -29,9 +29,6 @@ func (c Class) String() string { return [classCount]string{"append", "read", "co
 // weights divide the granted time among the classes that compete for it.
 var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 4}
 
-// quantumDivisors shorten the grants of a class. Each step of an append can wait behind a grant for reads, on every replica.
-var quantumDivisors = [classCount]time.Duration{Append: 1, Read: 4, Connect: 1, late: 1}
-
 // Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
 const Quantum = 800 * time.Microsecond
 
@@ -42,6 +39,9 @@ const (
 	pollInterval = 250 * time.Microsecond
 	// guaranteedDivisor is the inverse of the share of the cores that is granted while all are in use.
 	guaranteedDivisor = 4
+	// Grants for reads are shorter by readDivisor until appendMemory after the latest work of the class Append. Each step of an
+	// append can wait behind one, on every replica.
+	readDivisor, appendMemory = 3, 20 * time.Millisecond
 	// refusalCost replaces the cost of work that is refused.
 	refusalCost = 10 * time.Microsecond
 )
@@ -92,6 +92,8 @@ type Scheduler struct {
 	classes [classCount]classQueue
 	// accrualTime is when the classes last got their guaranteed share.
 	accrualTime time.Duration
+	// appendEndTime is appendMemory after the latest work of the class Append.
+	appendEndTime time.Duration
 	// isPolling is true while pollUntilEmpty runs, which it does whenever work waits.
 	isPolling bool
 }
@@ -113,8 +115,11 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	now := time.Since(s.startTime)
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
+	if work.Class == Append {
+		s.appendEndTime = now + appendMemory
+	}
 	if class.credit <= 0 && !s.isPolling {
-		class.credit += s.measureIdleTime(now) / quantumDivisors[work.Class]
+		class.credit += s.limitGrant(now, work.Class, s.measureIdleTime(now))
 	}
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
@@ -129,6 +134,14 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	}
 	s.mutex.Unlock()
 	return <-queued.granted
+}
+
+// limitGrant returns how much of idleTime becomes credit of class. It requires s.mutex.
+func (s *Scheduler) limitGrant(now time.Duration, class Class, idleTime time.Duration) time.Duration {
+	if class == Read && now < s.appendEndTime {
+		return idleTime / readDivisor
+	}
+	return idleTime
 }
 
 // measureIdleTime returns the time that the idle cores may be granted, and adds the guaranteed share to the credits. A
@@ -176,7 +189,7 @@ func (s *Scheduler) grantWork() (hasWaiters bool) {
 		idleTime -= portion
 		for index := range s.classes {
 			if class := &s.classes[index]; class.waitingCount > 0 {
-				class.credit += portion * weights[index] / waitingWeight / quantumDivisors[index]
+				class.credit += s.limitGrant(now, Class(index), portion*weights[index]/waitingWeight)
 			}
 		}
 	}

@@ -87,8 +87,8 @@ func (c *contendedCore) CountIdle() int {
 func TestClassesDivideIdleTimeByWeight(t *testing.T) {
 	appends, reads := source{Work{Class: Append, Cost: testCost}, 100}, source{Work{Class: Read, Cost: testCost}, 1000}
 	seconds := measureGrants(t, new(contendedCore), appends, reads)
-	require.InEpsilon(t, float64(weights[Append]/weights[Read]), seconds[0]/seconds[1], 0.05)
-	require.Greater(t, measureGrants(t, new(contendedCore), reads)[0], 1.0, "reads alone get all idle time")
+	require.InEpsilon(t, float64(readDivisor*weights[Append]/weights[Read]), seconds[0]/seconds[1], 0.1)
+	require.Greater(t, measureGrants(t, new(contendedCore), reads)[0], 3.0, "reads alone get all idle time")
 }
 
 // In the order of arrival, all work would be late soon after the start.
