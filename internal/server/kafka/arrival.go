@@ -105,6 +105,7 @@ func (c *connection) newRequestAge() requestAge {
 	if queuedTime := c.readGap.findEarliestArrival(now); queuedTime.Before(arrivalTime) {
 		arrivalTime = queuedTime
 	}
+	arrivalTime = arrivalTime.Add(-c.socket.QueueDelay())
 	return requestAge{arrivalTime: arrivalTime, pauses: &c.server.pauses, catalogOutage: &c.catalogOutage}
 }
 
