@@ -27,6 +27,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The log store: one chained stream, local indexes](store.md)
 - [Unreadable, torn and stale blocks in the store](store-damage.md)
 - [Damage above the store: salvage, archives and the conversion](foreign-content.md)
+- [Frames that prove where they belong, and the manifest](store-format.md)
 - [How segments reach the disk](direct-segments.md)
 - [Importing without copies](direct-import.md)
 - [Writing each payload once](write-once.md)
