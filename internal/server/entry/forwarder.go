@@ -19,6 +19,8 @@ const (
 	originBytes = 256
 	// linkThreshold keeps a link that does not drain from taking the memory of the others.
 	linkThreshold budget.Threshold = 1
+	// tokenThreshold is lower, so that a token that floods a link is refused before the link's other tokens.
+	tokenThreshold budget.Threshold = 0.5
 	// maxAppendMessageBytes leaves room for the fields that forwarding adds. A larger message would end the link.
 	maxAppendMessageBytes = weirv1.MaxMessageBytes - 512
 )
@@ -117,7 +119,8 @@ func (f *Forwarder) Forward(request *weirv1.StreamAppend, sendTime time.Time, si
 		switch target := f.getReadyLink(f.findLeader(log)); {
 		case target == nil:
 			f.holdResult(source, errNotSent)
-		case target.unsentBytes > linkThreshold.ComputeLimit(freeBytes):
+		case target.unsentBytes > linkThreshold.ComputeLimit(freeBytes),
+			target.unsentTokenBytes[request.TokenHash] > tokenThreshold.ComputeLimit(freeBytes):
 			f.failAppend(source, errNoMemory)
 		default:
 			target.queueAppend(request, sendTime.Sub(f.startTime), source)

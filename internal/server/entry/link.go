@@ -62,10 +62,16 @@ type link struct {
 	unsent                []encodedRequest
 	// unsentBytes also counts the requests that sendRequests has taken, until gRPC has them.
 	unsentBytes int64
+	// unsentTokenBytes divides unsentBytes by token hash.
+	unsentTokenBytes map[string]int64
 }
 
 // encodedRequest is an AppendStreamRequest in wire format, in a buffer of weirv1.BufferPool.
-type encodedRequest struct{ data *[]byte }
+type encodedRequest struct {
+	data *[]byte
+	// tokenBytes divides the length of data by token hash.
+	tokenBytes map[string]int64
+}
 
 // SizeVT is called by weirv1.Codec.
 func (r encodedRequest) SizeVT() int { return len(*r.data) }
@@ -81,6 +87,7 @@ func (f *Forwarder) getReadyLink(id ids.NodeID) *link {
 	if current == nil && id != 0 && id != f.config.Cluster.NodeID() {
 		opened := &link{
 			forwarder: f, node: id, wakeup: make(chan struct{}, 1), origins: make(map[uint64]origin), appendTime: f.getTime(),
+			unsentTokenBytes: make(map[string]int64),
 		}
 		opened.lifetime, opened.cancel = f.newLifetime()
 		f.links[id] = opened
@@ -161,7 +168,7 @@ func (l *link) queueAppend(request *weirv1.StreamAppend, sendTime time.Duration,
 	if last := len(l.unsent) - 1; last < 0 || l.unsent[last].SizeVT()+fieldBytes > maxRequestBytes {
 		data := weirv1.BufferPool.Get(max(fieldBytes, maxRequestBytes/8))
 		*data = (*data)[:0]
-		l.unsent = append(l.unsent, encodedRequest{data: data})
+		l.unsent = append(l.unsent, encodedRequest{data: data, tokenBytes: make(map[string]int64)})
 		l.wakeSender()
 	}
 	data := l.unsent[len(l.unsent)-1].data
@@ -170,6 +177,8 @@ func (l *link) queueAppend(request *weirv1.StreamAppend, sendTime time.Duration,
 	*data = buffer[:len(buffer)+sizeBytes]
 	// The generated code fails only for message types that StreamAppend does not contain.
 	_, _ = request.MarshalToSizedBufferVT(*data)
+	l.unsent[len(l.unsent)-1].tokenBytes[request.TokenHash] += int64(fieldBytes)
+	l.unsentTokenBytes[request.TokenHash] += int64(fieldBytes)
 	l.unsentBytes += int64(fieldBytes)
 	l.forwarder.unsentBytes += int64(fieldBytes)
 }
@@ -178,6 +187,12 @@ func (l *link) releaseRequests(requests []encodedRequest) {
 	for _, request := range requests {
 		l.unsentBytes -= int64(request.SizeVT())
 		l.forwarder.unsentBytes -= int64(request.SizeVT())
+		for tokenHash, sizeBytes := range request.tokenBytes {
+			l.unsentTokenBytes[tokenHash] -= sizeBytes
+			if l.unsentTokenBytes[tokenHash] == 0 {
+				delete(l.unsentTokenBytes, tokenHash)
+			}
+		}
 		weirv1.BufferPool.Put(request.data)
 	}
 }
