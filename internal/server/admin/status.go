@@ -154,6 +154,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 		b.addNode(member)
 	}
 	b.addClusterVersion()
+	b.addSuspendedRetention(ranked)
 	b.addControllerFailure()
 	b.addRefusedKafkaConsumers()
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))

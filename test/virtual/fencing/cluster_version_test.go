@@ -211,3 +211,25 @@ func TestShrinkAfterARecoveryAtClusterVersion1IsNoRecovery(t *testing.T) {
 		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 2)
 	})
 }
+
+func TestStatusNamesTheRetentionThatWaitsForTheClusterVersion(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		listProblems := func() []*weirv1.Problem {
+			return slices.DeleteFunc(f.fetchStatus().Problems, func(problem *weirv1.Problem) bool { return problem.Cause != "retention" })
+		}
+		f.createUnreplicatedLog()
+		f.setRetention(f.Nodes[0], time.Hour)
+		f.LowerClusterVersion(ids.ClusterVersion3)
+		f.Nodes[0].Start()
+		f.Nodes[1].Start()
+		time.Sleep(healTime)
+		problems := listProblems()
+		require.Len(t, problems, 1)
+		require.Equal(t, "warning", problems[0].Severity)
+		require.Equal(t, []string{testLog}, problems[0].Logs)
+		f.Nodes[2].Start()
+		time.Sleep(healTime)
+		require.Empty(t, listProblems())
+	})
+}
