@@ -33,6 +33,11 @@ does, would cost one commit per request. Waiting only for changes of topics woul
 therefore waits for every earlier handler but Metadata's, which producers send between appends, and which neither changes nor observes one.
 20 appends between Metadata requests still take under five round trips (`request_order_test.go`).
 
+**It waits before its body is read.** At first it waited in its frame. 150 connections that each sent a Fetch of 15 s and then 900 KB exceeded the listener's
+budget, so the node closed 113 of them, and another producer's large batch took 2 to 4 s. ffa0747 had refused 108 with `NOT_ENOUGH_REPLICAS`. Ending the poll early
+would not help behind a JoinGroup. The reader now waits after the API key, and the batches stay in the socket: 142 were stored, 8 got that error, none was closed,
+and the other batch took under 10 ms. A waiting connection still holds its read buffer, which is at most 1/1024 of the budget.
+
 ## What failed
 
 **Batches first had no leader epoch,** on the grounds that committed records never change. A forced recovery changes them, so a consumer

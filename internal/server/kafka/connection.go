@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -20,6 +21,7 @@ import (
 
 const (
 	frameLengthBytes = 4
+	apiKeyBytes      = 2
 	// smallFrameBytes limits a request before authentication. A larger buffer is allocated only as its bytes arrive.
 	smallFrameBytes = 8 << 10
 	// maxPendingRequests is the number of unanswered requests at which a connection stops reading.
@@ -59,17 +61,17 @@ type connection struct {
 	// stream is socket, or TLS over it.
 	stream    net.Conn
 	exchanges chan *exchange
-	// produceBlockers counts the exchanges that must end before the reader submits a Produce request.
+	// produceBlockers counts the exchanges that must end before the reader receives a Produce request.
 	produceBlockers sync.WaitGroup
 
-	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, droppedBatches and lengthBuffer belong to the reader.
+	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, droppedBatches and prefixBuffer belong to the reader.
 	session               session
 	mayBeLibrdkafka       bool
 	mayBeKafkaJSBootstrap bool
 	readGap               readGap
 	// droppedBatches are missing from the last frame.
 	droppedBatches []droppedBatch
-	lengthBuffer   [frameLengthBytes]byte
+	prefixBuffer   [frameLengthBytes + apiKeyBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
 	// leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
@@ -122,7 +124,7 @@ func (c *connection) readRequests(ctx context.Context) error {
 	}
 	for !c.session.hasFailed {
 		c.socket.YieldCPU()
-		frame, err := c.readFrame()
+		frame, err := c.readFrame(ctx)
 		if err != nil {
 			return err
 		}
@@ -148,33 +150,54 @@ func (c *connection) readRequests(ctx context.Context) error {
 }
 
 // readFrame returns a request in a buffer from weirv1.BufferPool. The connection is charged for its length.
-func (c *connection) readFrame() (*[]byte, error) {
-	if _, err := io.ReadFull(c.stream, c.lengthBuffer[:]); err != nil {
+func (c *connection) readFrame(ctx context.Context) (*[]byte, error) {
+	length, key := c.prefixBuffer[:frameLengthBytes], c.prefixBuffer[frameLengthBytes:]
+	if _, err := io.ReadFull(c.stream, length); err != nil {
 		return nil, err
 	}
-	sizeBytes := int(binary.BigEndian.Uint32(c.lengthBuffer[:]))
-	limitBytes := smallFrameBytes
+	sizeBytes := int(binary.BigEndian.Uint32(length))
+	limitBytes, wireLimitBytes := smallFrameBytes, smallFrameBytes
 	if c.session.isAuthenticated {
 		// Without authentication, the first request admits the connection.
 		if err := c.socket.AdmitClient(c.session.caller); err != nil {
 			return nil, fmt.Errorf("%w: %w", errProtocol, err)
 		}
-		limitBytes = c.server.getMaxProduceBytes()
+		limitBytes, wireLimitBytes = c.server.getMaxProduceBytes(), maxWireBytes
+	}
+	if sizeBytes < apiKeyBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, too few for a header", errProtocol, sizeBytes)
+	}
+	if sizeBytes > wireLimitBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
+	}
+	if _, err := io.ReadFull(c.stream, key); err != nil {
+		return nil, err
+	}
+	if kmsg.Key(binary.BigEndian.Uint16(key)) == kmsg.Produce {
+		if err := c.waitForProduceBlockers(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if sizeBytes <= limitBytes {
 		frame := weirv1.BufferPool.Get(min(sizeBytes, smallFrameBytes))
-		*frame = (*frame)[:0]
+		*frame = append((*frame)[:0], key...)
+		c.socket.HoldBytes(apiKeyBytes)
 		return extendFrame(frame, sizeBytes, sizeBytes, c.stream, c.socket.HoldBytes)
 	}
-	if c.session.isAuthenticated && sizeBytes <= maxWireBytes {
-		trimmer := produceTrimmer{
-			source: io.LimitedReader{R: c.stream, N: int64(sizeBytes)}, holdBytes: c.socket.HoldBytes, limitBytes: limitBytes,
-		}
-		err := trimmer.trimRequest()
-		c.droppedBatches = trimmer.dropped
-		return trimmer.frame, err
-	}
-	return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
+	source := io.LimitedReader{R: io.MultiReader(bytes.NewReader(key), c.stream), N: int64(sizeBytes)}
+	trimmer := produceTrimmer{source: source, holdBytes: c.socket.HoldBytes, limitBytes: limitBytes}
+	err := trimmer.trimRequest()
+	c.droppedBatches = trimmer.dropped
+	return trimmer.frame, err
+}
+
+// waitForProduceBlockers precedes the body of a Produce request, so that its batches wait in the socket. In a frame
+// they would occupy the listener's budget for the duration of a long poll, and the listener would close connections.
+func (c *connection) waitForProduceBlockers(ctx context.Context) error {
+	startTime := time.Now()
+	c.produceBlockers.Wait()
+	c.readGap.recordInterval(startTime, time.Now())
+	return ctx.Err()
 }
 
 // extendFrame reads from source until frame has sizeBytes, and charges each byte to holdBytes. It replaces frame by

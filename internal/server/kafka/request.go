@@ -89,11 +89,6 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	case header.key == kmsg.SASLHandshake || header.key == kmsg.SASLAuthenticate:
 		response, err := c.authenticate(ctx, request, body)
 		return newAnsweredExchange(header, response), err
-	case header.key == kmsg.Produce:
-		c.produceBlockers.Wait()
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
 	}
 	sender := call{session: c.session, socket: c.socket, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
 	sender.mayBeKafkaJSBootstrap, c.mayBeKafkaJSBootstrap = c.mayBeKafkaJSBootstrap, false

@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -72,6 +74,34 @@ func TestAppendsBetweenMetadataRequestsShareTheirRoundTrips(t *testing.T) {
 		require.Less(t, time.Since(startTime), 5*delay)
 		for index := range appendCount {
 			require.EqualValues(t, index, responses[2*index].(*kmsg.ProduceResponse).Topics[0].Partitions[0].BaseOffset)
+		}
+	})
+}
+
+// Together the batches have over twice the listener's budget of 16 MiB.
+func TestProduceRequestsBehindLongPollsHoldNoMemory(t *testing.T) {
+	const connectionCount, pollInterval = 40, time.Second
+	options := virtual.Options{NodeCount: 1, Configure: func(settings *config.Node) { settings.MemoryLimit = 256 << 20 }}
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, topicName, "idle")
+		leader := c.FindLeader(topicName)
+		fetch, produce := newFetchRequest("idle", 0), newValueRequest(strings.Repeat("a", 900<<10))
+		brokers := make([]broker, connectionCount)
+		for index := range brokers {
+			// The polls end one by one, so that the log has no reason to refuse an append.
+			fetch.MaxWaitMillis = int32((5*time.Second + time.Duration(index)*pollInterval).Milliseconds())
+			brokers[index] = connectBroker(t, c, leader)
+			brokers[index].sendRequest(fetch)
+			brokers[index].sendRequest(produce)
+		}
+		time.Sleep(2 * time.Second)
+		requireCode(t, nil, connectBroker(t, c, leader).produce(produce).ErrorCode)
+		for index, b := range brokers {
+			_, err := b.receiveResponse(fetch)
+			require.NoError(t, err, "connection %d", index)
+			response, err := b.receiveResponse(produce)
+			require.NoError(t, err, "connection %d", index)
+			require.EqualValues(t, index+1, response.(*kmsg.ProduceResponse).Topics[0].Partitions[0].BaseOffset)
 		}
 	})
 }
