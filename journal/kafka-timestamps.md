@@ -76,6 +76,26 @@ The [model of the offsets](offset-reuse.md#independent-test) also checked each r
 - Batches within 20 bytes of 1 MiB, of 71,605 to 117,417 empty or one-byte records, were stored with three spacings of timestamps.
 - A retry got its original offset across the rolling upgrade from ffa0747, and after a change to `LogAppendTime`.
 - The lowest and highest 64-bit timestamps came back unchanged. Go's zero time, -62135596800000, looks absent in the Go client and `weir read`.
-- 100 concurrent OffsetFetch requests for 2,000 partitions raised a node's peak to 395 of 512 MiB with 4 KiB of metadata each, and to 220 MiB without. Their admission does not count metadata.
-- 150 connections each sent a Fetch of 15 s and then 900 KB in a Produce request. A waiting request holds its memory, so the node closed 113 of them without storing or acknowledging
-  their records, where ffa0747 refused 108 with `NOT_ENOUGH_REPLICAS`. Another producer's small batch took 10 ms and its large one 3.7 s; ffa0747 refused both.
+- 150 Produce requests behind long polls [cost 113 connections](kafka-listener.md), which is fixed.
+
+## The memory of metadata in OffsetFetch
+
+The admission of OffsetFetch counted 512 bytes per partition, although each can return 4 KiB. The size is known only after the read.
+
+| Option | Verdict |
+|---|---|
+| Count 4 KiB for every partition | Rejected on paper. Groups without metadata would get a ninth of the room, and queue behind requests that wait for a failed leader. |
+| Fail a request once the budget of responses is full | Rejected on paper. Concurrent requests can all fail, and one above the budget always does. |
+| Keep 64 KiB and 128 bytes per partition; beyond that only measure, wait for room, and read again | Chosen. Only requests with much metadata pay the second read. |
+
+100 concurrent requests asked for 2,000 partitions with 4 KiB each, on nodes of 512 MiB. Each figure is one run.
+
+| | Before | After |
+|---|---|---|
+| Live heap, one node, all topics | 114 MB | 92 MB |
+| Live heap, one node, named partitions | 107 MB | 90 MB |
+| Live heap, three nodes, all topics, until the coordinator moved | 171 MB | 73 MB |
+| Closed connections, one node, named partitions | 17 and 26 | 46 to 56 |
+
+The peak of resident memory stayed at 364 to 402 MiB. A waiting request keeps its share of the decoded requests, whose limit closes the further connections.
+Without metadata it closed 0 to 44.

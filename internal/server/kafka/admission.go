@@ -41,15 +41,18 @@ func (q admissionQueue) acquire(ctx context.Context, weight int) (release func()
 type admissionQueues struct {
 	// The weight in these is a number of partitions.
 	namedTopics, allTopics, allOffsets admissionQueue
-	groupListings                      map[kmsg.Key]admissionQueue
+	// The weight in cursorMetadata is a number of bytes. A handler acquires it last, once it has measured them.
+	cursorMetadata admissionQueue
+	groupListings  map[kmsg.Key]admissionQueue
 }
 
 func newAdmissionQueues(bufferBytes int64) admissionQueues {
 	partitionCount := bufferBytes / 2 / partitionBytes
 	return admissionQueues{
-		namedTopics: newAdmissionQueue(partitionCount),
-		allTopics:   newAdmissionQueue(partitionCount),
-		allOffsets:  newAdmissionQueue(partitionCount),
+		namedTopics:    newAdmissionQueue(partitionCount),
+		allTopics:      newAdmissionQueue(partitionCount),
+		allOffsets:     newAdmissionQueue(partitionCount),
+		cursorMetadata: newAdmissionQueue(bufferBytes / 2),
 		groupListings: map[kmsg.Key]admissionQueue{
 			kmsg.ListGroups:     newAdmissionQueue(maxGroupListings),
 			kmsg.DescribeGroups: newAdmissionQueue(maxGroupListings),

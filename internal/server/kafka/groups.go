@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server/kafka/group"
 )
 
-func newGroupService(config Config) *group.Service {
+func newGroupService(config Config, metadataQueue admissionQueue) *group.Service {
 	return group.New(group.Config{
 		Cluster: config.Cluster,
 		LocalNode: func() group.Node {
@@ -23,6 +23,7 @@ func newGroupService(config Config) *group.Service {
 		},
 		Logs:           config.Gateway.NewGroupLogs(admin.New(config.Cluster).CreateInternalLog),
 		ListPartitions: func(topic string) []*catalog.Log { return listPartitions(config.Cluster.Catalog(), topic) },
+		AdmitMetadata:  metadataQueue.acquire,
 		MaxAppendBytes: config.MaxAppendBytes,
 		LimitBytes:     int(config.GroupBytes),
 		Logger:         config.Logger,

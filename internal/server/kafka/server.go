@@ -63,12 +63,13 @@ type Server struct {
 // New returns a server that has not started.
 func New(config Config) *Server {
 	decompressorCount := min(max(config.BufferBytes/bufferBytesPerDecompressor, 1), maxDecompressors)
+	admission := newAdmissionQueues(config.BufferBytes)
 	s := &Server{
 		config:        config,
-		groups:        newGroupService(config),
+		groups:        newGroupService(config, admission.cursorMetadata),
 		admin:         weirv1.NewAdminServiceClient(config.Gateway.Services),
 		decompressors: make(chan *batch.Decompressor, decompressorCount),
-		admission:     newAdmissionQueues(config.BufferBytes),
+		admission:     admission,
 		warnings:      rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))

@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -107,7 +108,9 @@ func convertCursorError(err error) error {
 	return err
 }
 
-func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*partitionCursor) {
+// fetchCursors returns the total size of the cursors' metadata. If that exceeds maxMetadataBytes, some of it is omitted.
+func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*partitionCursor, maxMetadataBytes int) int {
+	var metadataBytes atomic.Int64
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	s.callForEach(ctx, cursors, func(cursor *partitionCursor) error {
@@ -117,10 +120,13 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 			cursor.recoveryGeneration = stored.RecoveryGeneration
 			cursor.revision = stored.Revision
 			cursor.gapEndOffset = stored.GapEndOffset
-			cursor.metadata = stored.Metadata
+			if metadataBytes.Add(int64(len(stored.Metadata))) <= int64(maxMetadataBytes) {
+				cursor.metadata = stored.Metadata
+			}
 		}
 		return err
 	})
+	return int(metadataBytes.Load())
 }
 
 // fetchFirstOffsets sets the offset of each of cursors to the first one of its log.

@@ -52,7 +52,7 @@ func (s *Service) decideDeletion(
 	}
 	cursors := slices.Concat(slices.Collect(maps.Values(topicCursors))...)
 	cursors = slices.DeleteFunc(cursors, hasError)
-	s.fetchCursors(ctx, name, cursors)
+	s.fetchCursors(ctx, name, cursors, 0)
 	for _, cursor := range cursors {
 		if cursor.err != nil && !isUnknownPartition(cursor) {
 			return nil, errors.Join(kerr.CoordinatorLoadInProgress, cursor.err)

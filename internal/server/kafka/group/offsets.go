@@ -146,19 +146,18 @@ func (s *Service) OffsetFetch(
 ) *kmsg.OffsetFetchResponse {
 	topics, listedTopics, groupErr := s.selectFetchedTopics(ctx, client, request)
 	cursors := s.findCursors(client, catalog.RightRead, topics)
+	var reservation metadataReservation
+	defer reservation.release()
 	if groupErr == nil {
 		s.timeouts.failCursorsIfQueued(client, cursors)
-		s.fetchCursors(ctx, request.Group, cursors)
-		// Clients repeat the request after an error of the group, but give up after one of a partition.
-		groupErr = findTransientError(cursors)
+		groupErr = s.fetchCursorsWithMetadata(ctx, request.Group, cursors, &reservation)
 	}
 	if groupErr == nil && slices.ContainsFunc(cursors, isUnknownPartition) {
 		// "No offset" makes a consumer start at the end, so an outdated catalog must not cause that answer.
 		groupErr = s.synchronizeCatalog(ctx)
 		if groupErr == nil {
 			cursors = s.findCursors(client, catalog.RightRead, topics)
-			s.fetchCursors(ctx, request.Group, cursors)
-			groupErr = findTransientError(cursors)
+			groupErr = s.fetchCursorsWithMetadata(ctx, request.Group, cursors, &reservation)
 		}
 	}
 	if groupErr == nil {

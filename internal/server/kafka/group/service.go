@@ -54,6 +54,9 @@ type Config struct {
 	// ListPartitions returns the log of each partition of topic, or none if the topic does not exist.
 	// A partition whose log was deleted is nil.
 	ListPartitions func(topic string) []*catalog.Log
+	// AdmitMetadata waits until an OffsetFetch may hold sizeBytes of cursors' metadata. Unless it fails, the caller
+	// calls release after that.
+	AdmitMetadata  func(ctx context.Context, sizeBytes int) (release func(), err error)
 	MaxAppendBytes int
 	// LimitBytes bounds the memory of the groups that the node coordinates. Each group log has an equal share.
 	LimitBytes int
