@@ -28,12 +28,12 @@ Both ran on the same nodes, which already gave their peers the CPU first.
 The direct design never finished its start before the fault: 18,000 handshakes are 3 s of each node's core, and no budget removes them. Its generators fell 4 to 5 s behind, so
 they caused a part of its misses. Its budget was not tuned, and a fault after a completed start was not measured.
 
-In virtual time, 400 publishers make these writes beyond one per append, in the 4 s after one zone of six nodes is lost. The direct client is that of a small cluster, without a budget.
+In virtual time, 400 publishers make these writes beyond one per append, in the 4 s after one zone is lost. The direct client is that of a small cluster, without a budget.
 
-| | Direct | Entry nodes | The same on twelve nodes |
-|---|---|---|---|
-| Killed, or cut off | 6,467 (killed) | 500 to 1,300 | 500 to 1,300 |
-| Frozen | 5,222 | about 1,700 | about 1,700 |
+| | Direct, six nodes | Entry nodes, six or twelve |
+|---|---|---|
+| Killed, or cut off | 6,467 (killed) | 507 to 1,292 |
+| Frozen | 5,222 | 1,637 and 1,696 |
 
 ## What an entry node does
 
