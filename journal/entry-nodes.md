@@ -78,3 +78,22 @@ Extending a key at each match would have changed the replicated state, whose key
 
 An attempt that names its log had no tie to that log either. After a deletion and a new creation, a delayed attempt or a retry stored the append again in the new log.
 All attempts by name now carry one bound on the log's ID, so a log that is newer than the client's last response costs a lookup.
+
+## Results
+
+[performance.md](../docs/performance.md#3000-publishers) has the table of 43e0ea1e. It includes the nodes' own changes, so only the comparison of the two designs above isolates the entry nodes.
+The pause before writes to an overloaded entry node (35e21410), the appends without a number and the sampled reports were not measured apart.
+
+| | ffa0747 | be775d43 | 43e0ea1e |
+|---|---|---|---|
+| p99 in ms at 12,000, 18,000, 24,000, 30,000 and 36,000/s | 334, 1,795, then no result (steal 3%) | 26, 146, 41, 156, 196 (steal 3%) | 16, 109, 31, 136, 51 |
+| 12 publishers: p99 in ms at 18,000, 90,000 and 108,000/s | 7, 31, 50 | 9, 31, and 9,856 misses | |
+| One append at a time: median in ms, three alternating runs | 0.71, 0.71, 0.60 | | 0.70, 0.65, 0.64 |
+| Misses when all publishers restart | | | 173; 0 at an earlier commit, with a longest append of 1.6 s |
+
+## Left
+
+- A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, so it has no reserve, and a cold start at twice the rate misses.
+- The rate within a p99 of 50 ms is a quarter of that with 12 publishers. Each append still has a read and a write of its own at its entry node, which were a third of a node's profile. Every second step has a high p99; the garbage collector is the suspect.
+- Twelve publishers reached one step less than with ffa0747, in one run. The cause was not examined.
+- After an overload, the latency needs more than 4 s to recover.
