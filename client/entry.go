@@ -200,6 +200,11 @@ func (e *entrySet) addSession(added *session) {
 	isEntry := added.isEntry.Load()
 	e.mutex.Lock()
 	e.connecting = slices.DeleteFunc(e.connecting, func(s *session) bool { return s == added })
+	// The others would take CPU time from the handshakes of clients that have no session yet.
+	for _, pending := range e.connecting {
+		pending.end(errPathChanged)
+	}
+	e.connecting = nil
 	e.needsSession = false
 	e.failureCount = 0
 	e.lastFailure = nil

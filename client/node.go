@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -118,7 +120,8 @@ func (n *node) runSession(s *session) *weirv1.Error {
 		n.lastFailure.Store(failure)
 	}
 	n.session.CompareAndSwap(s, nil)
-	if s.onConnect != nil && !s.hasNamedCluster.Load() && n.session.Load() == nil {
+	isAbandoned := errors.Is(context.Cause(s.lifetime), errPathChanged)
+	if s.onConnect != nil && !isAbandoned && !s.hasNamedCluster.Load() && n.session.Load() == nil {
 		n.client.binding.recordUnreachable(n)
 	}
 	if s.onEnd != nil {
