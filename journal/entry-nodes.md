@@ -53,6 +53,9 @@ connect directly, and those connections queued behind the storm: 400 publishers 
 A new client used to connect to all its servers. It now tries one, which costs 0.9 s if that one is frozen: a queue of handshakes looks the same from outside. A delay of 1.9 s halved the misses of a
 restart on an overloaded machine (109 and 134, against 259 and 515), but a frozen server would then cost a deadline. Four times the CPU share for handshakes changed nothing.
 
+All tokens shared the queue of a link, and a rate limit counts only on the leader. So a token that was limited to one append per second made 4 of another's 10 appends `busy`, by
+sending 125 MiB/s into a link of 40 MiB/s. A token now gets a third of the memory on one link, and the link half. Its appends still delay the others by the length of that queue.
+
 ## The cost
 
 On six nodes, forwarding fills batches. On 60 nodes at 100,000 appends/s, an entry node has 28 appends a second for each leader, so an append costs nearly four messages between client and leader instead of two.
@@ -90,6 +93,23 @@ The pause before writes to an overloaded entry node (35e21410), the appends with
 | 12 publishers: p99 in ms at 18,000, 90,000 and 108,000/s | 7, 31, 50 | 9, 31, and 9,856 misses | |
 | One append at a time: median in ms, three alternating runs | 0.71, 0.71, 0.60 | | 0.70, 0.65, 0.64 |
 | Misses when all publishers restart | | | 173; 0 at an earlier commit, with a longest append of 1.6 s |
+
+## An independent check
+
+A separate recording client and checker ran 140 to 300 concurrent Go clients against five secured processes, all on three cores, so the runs say nothing about latency. The clients mixed keyed,
+unkeyed, conditional, pipelined and cancelled appends, and repeated keys near the end of windows of 1 to 4 s. Their sockets held bytes for seconds, and delivered them even after a close. Two nodes at a time were killed,
+frozen, cut off, slowed, out of disk space or without power. The checker compared offsets, copies, order, refusals, conditions, conflicts and rights with the logs, and detected removed, repeated and reordered records.
+
+| Run | Calls | Violations |
+|---|---|---|
+| Faults, before 713ca8ef | 66,349 | 4, all from an [expiring key](#appends-without-a-number) |
+| Faults, with that fix | 336,788 | 0 |
+| The same, with 434 changes of windows | 124,433 | 0 |
+| The same, with every stderr blocked and the race detector in the clients | 34,173 | 0 |
+| Two rolling upgrades from ffa0747, beside its `weir bench --verify` | 71,506 | 0 |
+| Two of five nodes frozen for 26 s | 20,191 | 0. From 6 s after the freeze, six logs had no miss, and the other six missed most appends |
+
+Five recreations and three forced recoveries under load stored no copy and no refused append. Floods of large and of small appends raised a node to 809 MiB of its 1 GiB.
 
 ## Left
 
