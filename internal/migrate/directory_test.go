@@ -12,6 +12,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const (
@@ -77,6 +78,13 @@ func TestConversionKeepsEverySignOfARestore(t *testing.T) {
 		runScript(t, directory, test.script)
 		require.Equal(t, test.expected, isSuspectAfterConversion(t, directory, test.isTrusted), "%+v", test)
 	}
+}
+
+func TestChmodAfterACleanStopOfVersion1IsNoRestore(t *testing.T) {
+	directory := createVersion1Directory(t, vfs.OS, filepath.Join(t.TempDir(), "data"))
+	runScript(t, directory, "chmod -R g+rw data")
+	isSuspect := isSuspectAfterConversion(t, directory, false)
+	knownbug.ExpectFailure(t, "upgrades-3", func(t require.TestingT) { require.False(t, isSuspect) })
 }
 
 func TestTrustEndsWithTheConversion(t *testing.T) {

@@ -216,6 +216,9 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 		return refused
 	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
+	if payload.HasKey() && r.canRecordKeyWindow() {
+		sequencer.RecordKeyWindow(request.data)
+	}
 	index, err := r.core.Propose(raft.EntryClient, request.data)
 	if err != nil {
 		return refuseHandover

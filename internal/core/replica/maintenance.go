@@ -35,6 +35,8 @@ type maintenanceState struct {
 	upgradeTime time.Duration
 	// windowStartTime is the start of the term or its last raise of the key window. Earlier keys may have any window.
 	windowStartTime time.Duration
+	// formerWindowIndex is the last entry before that raise.
+	formerWindowIndex uint64
 	// lastSearch is the latest answer to Host.SearchTrim, and searchTime the earliest time of the next call.
 	lastSearch *sequencer.TrimSearchResult
 	searchTime time.Duration

@@ -44,7 +44,7 @@ func (r *Replica) SetSettings(settings Settings) {
 		return
 	}
 	if settings.KeyWindow > r.settings.KeyWindow {
-		r.maintenance.windowStartTime = r.host.Now()
+		r.maintenance.windowStartTime, r.maintenance.formerWindowIndex = r.host.Now(), r.core.LastIndex()
 	}
 	r.settings = settings
 	r.maintenance.planTime = 0
@@ -131,6 +131,13 @@ func (r *Replica) findSettingsTime(now time.Duration) time.Duration {
 		m.upgradeTime = now + time.Duration(r.seed%uint64(upgradeSpread))
 	}
 	return m.upgradeTime
+}
+
+// canRecordKeyWindow reports whether no key with a shorter window precedes the next proposal of a leader. The upgrade entry
+// needs the recorded window to apply a raise to the live keys.
+func (r *Replica) canRecordKeyWindow() bool {
+	return r.state.CanRecordKeyWindow() && r.host.ClusterVersion() >= ids.ClusterVersion3 && !r.canUpgrade() &&
+		r.core.HasCommittedInTerm() && r.sequencedIndex >= max(r.core.CommitIndex(), r.maintenance.formerWindowIndex)
 }
 
 // computeKeyWindow returns the shortest window that the next proposal of a leader can meet.

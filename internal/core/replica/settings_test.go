@@ -52,6 +52,36 @@ func TestIdleLogIsUpgradedOnlyByACatalogOfClusterVersion4(t *testing.T) {
 	require.True(t, leader.state.IsUpgraded())
 }
 
+// A node of v0.3.0 can record a raise that only the upgrade entry confirms. A raise can also precede an idle log's entry.
+func TestUpgradeEntryAppliesAnEarlierRaiseToTheLiveKeys(t *testing.T) {
+	for name, test := range map[string]struct{ hasUnrecordedWindow, hasLaterKey bool }{
+		"recorded window": {}, "later key": {hasLaterKey: true}, "keys of v0.2.0": {hasUnrecordedWindow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, createTestLimits(), 1)
+			c.clusterVersion = ids.ClusterVersion3
+			if test.hasUnrecordedWindow {
+				c.clusterVersion = ids.ClusterVersion2
+			}
+			c.setSettings(Settings{KeyWindow: time.Minute})
+			c.appendAndWait(encodeKeyedAppend("payment"))
+			c.runFor(10 * time.Second)
+			c.changeSettings(Settings{KeyWindow: time.Hour})
+			if test.hasLaterKey {
+				c.appendAndWait(encodeKeyedAppend("later"))
+			}
+			c.clusterVersion = ids.ClusterVersion4
+			c.changeSettings(Settings{KeyWindow: time.Hour})
+			c.runFor(2 * time.Second)
+			require.True(t, c.findLeader(firstLog).replica.HasCommittedSettings())
+			c.runFor(58 * time.Minute)
+			require.Equal(t, sequencer.OutcomeDuplicate, c.appendAndWait(encodeKeyedAppend("payment")).Result.Outcome)
+			c.runFor(2 * time.Minute)
+			require.NotEqual(t, sequencer.OutcomeDuplicate, c.appendAndWait(encodeKeyedAppend("payment")).Result.Outcome)
+		})
+	}
+}
+
 func TestLeaderWithFormerSettingsFollowsThoseOfTheLog(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	c.setSettings(Settings{KeyWindow: time.Second, Retention: sequencer.Retention{MaxAge: time.Second}})

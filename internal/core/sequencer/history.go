@@ -69,7 +69,7 @@ func (s *logState) beginHistory(term uint64, body []byte) {
 
 // upgrade converts the state of a log of cluster version 3.
 func (s *logState) upgrade(settings Settings) {
-	s.convertLegacyKeys(settings.KeyWindow)
+	s.convertLegacyKeys(settings)
 	if s.end.offset > s.firstOffset && !slices.Contains(s.marks, s.end) {
 		s.addMark()
 	}

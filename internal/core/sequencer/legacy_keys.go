@@ -73,6 +73,15 @@ func (s *logState) raiseRecordedKeyWindow(payload *Payload) {
 	}
 }
 
+// RecordKeyWindow makes the keyed append in data state that every live key has at least its window. It needs
+// ids.ClusterVersion3.
+func RecordKeyWindow(data []byte) { setFlag(data, flagRecordsKeyWindow) }
+
+// CanRecordKeyWindow reports whether the log has neither its upgrade entry, nor a recorded window, nor a live key.
+func (s *State) CanRecordKeyWindow() bool {
+	return !s.isUpgraded && s.keyExtension.windowSeconds == 0 && s.KeyCount() == 0
+}
+
 // keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened or their
 // records were removed.
 type keyCutoff struct {
@@ -142,10 +151,15 @@ func (c *legacyKeyConversion) estimateCreationSeconds(expirySeconds uint32) int6
 }
 
 // convertLegacyKeys is the part of the upgrade entry that concerns keys. With an unchanged window, each live key keeps its
-// expiry. If the state records a shorter window than that, the keys gain the difference.
-func (s *logState) convertLegacyKeys(window time.Duration) {
-	windowSeconds := roundUpToSeconds(window)
-	formerSeconds := min(cmp.Or(s.keyExtension.windowSeconds, windowSeconds), windowSeconds)
+// expiry. If the keys had a shorter window than that of settings, they gain the difference.
+func (s *logState) convertLegacyKeys(settings Settings) {
+	windowSeconds := roundUpToSeconds(settings.KeyWindow)
+	formerSeconds := cmp.Or(s.keyExtension.windowSeconds, windowSeconds)
+	if s.keyExtension.windowSeconds == 0 && settings.Revision != (Revision{}) {
+		// The window may have been raised. The newest key is no later than the last append, which bounds its window.
+		formerSeconds = subtractSaturating(s.lastKeyExpiry, roundUpToSeconds(s.end.logTime))
+	}
+	formerSeconds = min(formerSeconds, windowSeconds)
 	s.legacyKeys = legacyKeyConversion{
 		expiredSeconds: uint32(s.getKeyTime() / time.Second),
 		shiftSeconds:   int64(s.keyExtension.delaySeconds) - int64(formerSeconds),

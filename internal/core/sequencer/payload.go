@@ -92,7 +92,7 @@ const (
 	flagKeepsOutcome = 1 << 5
 	// flagSetsRevision is Header.SetsRevision. It has no section.
 	flagSetsRevision = 1 << 6
-	// flagRecordsKeyWindow states that every live key has at least the window of this one. Only v0.3.0 sets it.
+	// flagRecordsKeyWindow states that every live key has at least the window of this one; see RecordKeyWindow.
 	flagRecordsKeyWindow = 1 << 7
 	// flagExtendedBody marks a CommandTrim whose body is the total bytes below its offset, as a u64, and a
 	// CommandSetCursor whose body is nameBytes u8, the name and the metadata.

@@ -13,6 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -233,6 +234,15 @@ func TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy(t *testing.T) {
 // restartWithoutRecoveryGenerations clears the generations in the node's recovery marks, which v0.2.0 did not write.
 func (f fixture) restartWithoutRecoveryGenerations(node *virtual.Node) {
 	const generationBytes = 8
+	f.editRecoveryMarks(node, func(batch *wal.Batch, key string, value []byte) {
+		batch.SetValue(key, append(make([]byte, generationBytes), value[generationBytes:]...))
+	})
+	node.Start()
+	time.Sleep(healTime)
+}
+
+// editRecoveryMarks kills node, and writes what edit adds to batch for each of its marks.
+func (f fixture) editRecoveryMarks(node *virtual.Node, edit func(batch *wal.Batch, key string, value []byte)) {
 	node.Kill()
 	paths := node.Disk.ListFiles(virtual.DataDirectory)
 	metadataPath := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, "/wal/metadata") })]
@@ -241,13 +251,11 @@ func (f fixture) restartWithoutRecoveryGenerations(node *virtual.Node) {
 	batch := wal.NewBatch()
 	for key, value := range recovered.Values {
 		if strings.HasPrefix(key, "recovery-v1.") {
-			batch.SetValue(key, append(make([]byte, generationBytes), value[generationBytes:]...))
+			edit(batch, key, value)
 		}
 	}
 	require.False(f.t, batch.IsEmpty())
 	require.NoError(f.t, errors.Join(opened.Write(batch), opened.Close()))
-	node.Start()
-	time.Sleep(healTime)
 }
 
 func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
@@ -272,4 +280,24 @@ func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSurvivorOfVersion2ThatLostItsCatalogBeforeTheUpgradeIsNotServed(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		survivor := f.Nodes[2]
+		f.isolateAndRecover(survivor, catalogLog, testLog)
+		f.appendValues(survivor, testLog, "undone")
+		f.editRecoveryMarks(survivor, func(batch *wal.Batch, key string, _ []byte) { batch.DeleteValue(key) })
+		f.Nodes[1].Kill()
+		f.healPartition()
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		f.Nodes[1].Start()
+		f.restartWithoutFiles(survivor, "/catalog")
+		values, err := f.readValues(f.Nodes[0], testLog)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "removals-1", func(t require.TestingT) {
+			require.Equal(t, []string{"shared"}, values)
+		})
+	})
 }
