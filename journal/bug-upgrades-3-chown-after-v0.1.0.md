@@ -28,4 +28,4 @@ A stop of the whole cluster does not change the argument: the files are equal, s
 statement, and a step of the upgrade. It acts only on a stamp of v0.1.0, which the start converts, so a flag that stays in a manifest hides no later
 restore. A copy with another inode is still refused. Without the flag, the logs wait as before.
 
-`TestConversionKeepsEverySignOfARestore` and `TestOlderClusterStopsForItsUpgrade` replace the expected failure.
+`TestConversionKeepsEverySignOfARestore` and `TestOlderClusterStopsForItsUpgrade` test the flag. The expected failure stays, for a start without it.
