@@ -283,8 +283,7 @@ func (p *recoveryPlan) checkFirstOffset(nodeName string, firstOffset uint64) err
 	for _, status := range p.view.replicas {
 		trimmedOffset = max(trimmedOffset, status.FirstOffset)
 	}
-	// A sole replica has no other copy that the recovery could drop.
-	if firstOffset <= trimmedOffset || len(slices.Collect(p.view.log.Replicas())) == 1 {
+	if firstOffset <= trimmedOffset {
 		return nil
 	}
 	if p.isChosen {

@@ -8,10 +8,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
+
+// conversionReserveBytes is the free space that the copy of a segment must leave. The node refuses appends below
+// health.ReservedDiskBytes, and the rest is for the appends during the copy.
+const conversionReserveBytes = 2 * health.ReservedDiskBytes
 
 // CountUnconvertedBytes returns the size of the applied segments of log id that ConvertSegments has yet to rewrite. It
 // does not block.
@@ -32,8 +38,9 @@ func (v *view) listUnconverted() []store.Extent {
 
 // ConvertSegments rewrites the unconverted segments of log id, one at a time and in the maintenance class, and passes
 // the size of each to onConverted. It converts nothing before a durable checkpoint covers the log's upgrade entry: until
-// then the node may return to a program that takes a converted segment for damage. It passes over a segment with damage,
-// and then returns an error that wraps store.ErrCorrupt.
+// then the node may return to a program that takes a converted segment for damage. It skips a segment that has damage
+// or whose copy would leave less than conversionReserveBytes, and then returns an error that wraps store.ErrCorrupt or
+// vfs.ErrNoSpace.
 func (e *Engine) ConvertSegments(ctx context.Context, id ids.LogID, onConverted func(sizeBytes uint64)) error {
 	v := e.findView(id)
 	if v == nil || !v.isUpgraded {
@@ -47,16 +54,21 @@ func (e *Engine) ConvertSegments(ctx context.Context, id ids.LogID, onConverted 
 	if err != nil || !durable.Sequencer.IsUpgraded() {
 		return err
 	}
-	var damageErr error
+	var damageErr, spaceErr error
 	for _, extent := range unconverted {
 		// A repair removes the damage from that list.
 		if len(v.store.ListDamage(extent, 0)) > 0 {
 			continue
 		}
+		sizeBytes := extent.End.Byte - extent.Start.Byte
+		if err := e.checkConversionSpace(sizeBytes); err != nil {
+			spaceErr = err
+			continue
+		}
 		err := v.store.ConvertSegment(ctx, iosched.Maintenance, extent.Start)
 		switch {
 		case err == nil:
-			onConverted(extent.End.Byte - extent.Start.Byte)
+			onConverted(sizeBytes)
 		case errors.Is(err, store.ErrTrimmed):
 		case errors.Is(err, store.ErrCorrupt):
 			damageErr = err
@@ -64,5 +76,14 @@ func (e *Engine) ConvertSegments(ctx context.Context, id ids.LogID, onConverted 
 			return translateError(fmt.Errorf("convert the segment of log %d at offset %d: %w", id, extent.Start.Offset, err))
 		}
 	}
-	return damageErr
+	return errors.Join(damageErr, spaceErr)
+}
+
+// checkConversionSpace accepts a copy of sizeBytes if the free space is unknown, because a write still reports a full disk.
+func (e *Engine) checkConversionSpace(sizeBytes uint64) error {
+	requiredBytes := int64(sizeBytes) + conversionReserveBytes
+	if usage, err := e.options.FS.Usage(e.options.Directory); err == nil && usage.FreeBytes < requiredBytes {
+		return fmt.Errorf("%w: free_bytes=%d required_bytes=%d", vfs.ErrNoSpace, usage.FreeBytes, requiredBytes)
+	}
+	return nil
 }

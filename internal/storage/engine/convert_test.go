@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,10 +133,36 @@ func TestConversionSkipsAForeignSegmentUntilItsRepair(t *testing.T) {
 	n.requireHistory(testLog, h)
 }
 
+// limitedFS reports freeBytes as its free space.
+type limitedFS struct {
+	vfs.FS
+	freeBytes atomic.Int64
+}
+
+func (f *limitedFS) Usage(string) (vfs.Usage, error) {
+	return vfs.Usage{FreeBytes: f.freeBytes.Load()}, nil
+}
+
+func TestConversionLeavesTheReservedDiskSpace(t *testing.T) {
+	h := newUpgradedHistory(t, 20)
+	fs := &limitedFS{FS: vfs.NewMemFS()}
+	fs.freeBytes.Store(conversionReserveBytes + 1)
+	n := startReplica(t, fs, h, h.getLastIndex())
+	n.waitForTrim()
+	sizeBytes, err := n.convertSegments()
+	require.ErrorIs(t, err, vfs.ErrNoSpace)
+	require.Zero(t, sizeBytes)
+	fs.freeBytes.Add(int64(n.CountUnconvertedBytes(testLog)))
+	n.requireConversion()
+}
+
 func TestConversionOnAFullDiskChangesNothing(t *testing.T) {
 	h := newUpgradedHistory(t, 20)
 	fs := vfs.NewFaultFS(vfs.NewMemFS())
-	n := startReplica(t, fs, h, h.getLastIndex())
+	// The disk becomes full after the check of its free space.
+	reporting := &limitedFS{FS: fs}
+	reporting.freeBytes.Store(math.MaxInt64)
+	n := startReplica(t, reporting, h, h.getLastIndex())
 	n.waitForTrim()
 	expected := readStoreFiles(t, fs)
 	fs.SetFaults(vfs.Faults{DiskFull: true})

@@ -57,6 +57,31 @@ func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
 	})
 }
 
+func TestRecoveryRefusesASoleStoreWithoutItsFirstSegment(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		for range segmentRecordCount {
+			f.appendValues(holder, unreplicatedLog, strings.Repeat("x", 1_000_000))
+		}
+		time.Sleep(checkpointTime)
+		holder.Stop()
+		for _, path := range holder.Disk.ListFiles(virtual.DataDirectory) {
+			if info, _ := holder.Disk.Files().Stat(path); filepath.Ext(path) == ".seg" && info.Size > 32<<20 {
+				require.NoError(t, holder.Disk.RemoveFile(path))
+			}
+		}
+		holder.Start()
+		f.restartWithoutFiles(holder, "/wal/")
+		require.ErrorContains(t, f.tryRecovery(holder, unreplicatedLog), "lacks offsets 0 to")
+		request := &weirv1.RecoverLogRequest{Log: unreplicatedLog, FromNode: holder.Name, Confirm: true}
+		response, err := holder.Admin.RecoverLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		require.Zero(t, response.NextOffset, "the first offset that may be lost")
+		f.appendValues(holder, unreplicatedLog, "later")
+	})
+}
+
 // previewAfterDamage stores two appends, removes the WAL, flips a bit at each of fileOffsets of the segment, and
 // returns the end of the unverified records in the preview of a recovery.
 func (f fixture) previewAfterDamage(fileOffsets ...int64) uint64 {
