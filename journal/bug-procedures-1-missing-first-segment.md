@@ -15,8 +15,15 @@ Otherwise the command refuses it. With `--from`, the reported offset is the firs
 ## Cost
 
 A store that was trimmed by a retention that has been raised since needs `--from`, and its consumers get an error. The system's own
-logs are not checked, because they are trimmed without a retention. Nor is a sole replica, which has no other copy to protect.
+logs are not checked, because they are trimmed without a retention.
+
+## A sole replica
+
+The first fix exempted it, because it has no other copy to protect. On a real node without its WAL and first segment, `log recover --yes` then reported
+"from offset 272 on" for a log that had lost offsets 0 to 27, and `weir verify` passed. The manifest now records trims, so the exemption is gone.
+A read of the lost offsets still names retention as the cause (lost-first-records).
 
 ## Tests
 
-`TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment`, `TestRetentionOrAReplicaExplainsTheStartOfAStore`.
+`TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment`, `TestRecoveryRefusesASoleStoreWithoutItsFirstSegment`,
+`TestRetentionOrAReplicaExplainsTheStartOfAStore`.

@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -61,8 +62,8 @@ func TestRecoveryRefusesASoleStoreWithoutItsFirstSegment(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		holder := f.createUnreplicatedLog()
-		for range segmentRecordCount {
-			f.appendValues(holder, unreplicatedLog, strings.Repeat("x", 1_000_000))
+		for index := range segmentRecordCount {
+			f.appendValues(holder, unreplicatedLog, fmt.Sprint(index, strings.Repeat("x", 1_000_000)))
 		}
 		time.Sleep(checkpointTime)
 		holder.Stop()
@@ -79,6 +80,11 @@ func TestRecoveryRefusesASoleStoreWithoutItsFirstSegment(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, response.NextOffset, "the first offset that may be lost")
 		f.appendValues(holder, unreplicatedLog, "later")
+
+		service := weirv1.NewLogServiceClient(holder.Connect(virtual.OperatorHost))
+		_, err = service.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: unreplicatedLog, From: new(uint64(1))})
+		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, weirv1.ExtractError(err).GetCode())
+		knownbug.ExpectFailure(t, "lost-first-records", func(t require.TestingT) { require.NotContains(t, err.Error(), "removed by retention") })
 	})
 }
 
