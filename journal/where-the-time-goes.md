@@ -60,3 +60,27 @@ an append costs 4.3 packets and 1.5 group commits at 40,000/s. The disks are nev
 remove the last: at 60 nodes it has 28 appends a second for each leader, so it adds an exchange unless it waits.
 
 **The second question.** On six nodes an entry node batches well, and on 60 it may double the messages. Which path serves 3,000 publishers there, and does it hold through the loss of a zone?
+
+## With entry nodes, commit edac4cba
+
+Other machines, with a floor of 5.1 and 9.1 ms. The publishers began cold, and knew all 60 nodes. The runs followed each other on one cluster. Only the two with 3,000 publishers at 40,000/s were read back, with nothing lost.
+
+| Publishers; appends/s | 300; 40,000 | 300; 100,000 | 3,000; 40,000 | 3,000; 100,000 | The same, direct |
+|---|---|---|---|---|---|
+| Path | Entry | Entry, then direct | Entry | Entry | `--direct-rate 1` |
+| Missed in the warm-up; afterwards | 0; 0 | 3,798; 73 | 68; 0 | 2.0%; **2.7%** | 2.8%; 16% |
+| p50; p99 in ms | **20; 81** | **40; 401** | 19; 100 | 191; 1,445 | 482; 1,855 |
+| Busy machine time per offered append, in µs | 2,000 | 780 | 2,070 | 860 | 890 |
+| Arrival to commit, p50 | 6.6, 10, 15 | 12, 27, 68 | 6.5, 11, 13 | 44, 60, 108 | 69, 84, 92 |
+| The same, p99 | 31, 57, 61 | 63, 142, 248 | 31, 58, 105 | 128, 240, 253 | 232, 246, 484 |
+| The node's user time; system calls; the tunnel, in % | 15; 12; 15 | 16; 12; 14 | 14; 13; 15 | 18; 13; 17 | 20; 12; 17 |
+| Idle during a disk request; for messages; stolen, in % | 5; 21; 8 | 3; 22; 10 | 5; 18; 9 | 1; 11; 16 | 0; 7; 19 |
+| Packets; group commits per node and second | 4,440; 590 | 4,320; 360 | 4,500; 570 | 6,080; 140 | 6,740; 70 |
+| Goroutines; elections; hand-overs per node | 1,360; 0; 10 | 2,630; 0; 15 | 1,720; 0; 3 | 1,710; 0; 35 | 3,020; 0; 23 |
+
+With 3,000 publishers at 40,000/s, one zone was killed for 15 s: 163 of 1,200,000 appends missed, 159 of them as it returned, and the p99 was 518 ms.
+
+- **The collapse is gone.** At 100,000/s, 2.7% miss instead of 89%, with no election. The cost no longer depends on the number of publishers: the columns for 300 and 3,000 at 40,000/s are equal.
+- **The entry path costs 1,600 more packets per node and second**, as predicted. For 300 publishers, which direct connections serve well, that was a regression: the p50 rose from 5 to 20 ms. Steal rises with the packets.
+- **The last machines have more work.** At 100,000/s the median node led 1,270 appends/s and the 90th percentile 3,780, against 1,600 and 1,950 in the earlier run with 300 publishers. Nodes were rated
+  degraded for their network 170 times in the six runs, and each time handed their logs to others.
