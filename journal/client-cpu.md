@@ -31,7 +31,29 @@ generators saturated under overload. Those runs differ by tens of percent, so on
 | Connections that have waited 0.5 s get a minor share, and the retry delay includes the wait | One node, 75,000/s | 250 to 12,000/s | 15,000 to 40,000/s |
 | Cycles while appends wait for the CPU | Three nodes, 24,000/s | 11,700/s, and misses for 2 s after the end | No miss |
 | Late gRPC calls are refused by their headers, reads after 250 ms | Three nodes, 90,000 lookups in 6 s | 6,000 served, 66,000 to 80,000 timed out | 22,000 served, 17 timed out, the rest `busy` |
+| A waiting connection gets heartbeats, so that its client neither reconnects nor looks for a relay | Six nodes, 63,000/s for 30 s, then 9,000/s | 5,500/s at the end, and 1,000/s for the 6 s after it | 8,500/s, and no miss from 5 s after it |
+| Grants for reads are a third as long beside appends, and nodes' connections that carry only reads count as reads (not measured apart) | Six nodes, 10 publishers, 15,000 lookups/s; two runs each | Appends' p99 13 to 20 ms; half of the lookups served | 7 to 13 ms, and 17 to 31 in the first second; 28% served |
 | Newest handshake first, and accepts in groups of 16 | One node, all publishers restart with TLS | 400 to 800/s of 1,500/s | The same: no gain was shown |
+
+## Against ffa0747
+
+| Load | ffa0747 | Now |
+|---|---|---|
+| Six nodes, 9,000/s, a zone killed for 10 s and for 6 s | 78% missed | No miss |
+| Six nodes, above the highest rate of 21,000 to 27,000/s | Under 20/s of 42,000/s, with elections | 8,500/s of 63,000/s, without an election |
+| 15,000 lookups/s beside appends whose p99 is 3 to 5 ms; two runs each | p99 31 to 84 ms; all lookups served | As above |
+| Three nodes of two cores, 10 publishers, TLS: median at 200, 20,000 and 80,000/s; three runs each | 0.9 to 1.1, 1.5 to 1.7 and 4.6 to 5.4 ms | 1.0 to 1.2, 1.6 to 2.0 and 4.2 to 6.9 ms |
+
+## Left
+
+- **Goodput under overload** is a third of the highest rate, and the aim was 90%. Plain gRPC fell to 550/s of 75,000/s on six nodes, and HTTP, whose generators were saturated, to almost
+  nothing. Both still missed 5 s after the end, although no peer was suspected. At ffa0747 they collapsed too. A call that waits for up to a second on each of two nodes is served after
+  its deadline, and a refusal costs over half of a success. A shorter wait was not tried: it would turn the queue after a failover into `busy`.
+- **Reads pay for the appends' latency.** Small grants batch fewer of them, so a saturated node serves far fewer lookups than before.
+- With TLS, the generator of ffa0747 needed 49 s instead of under 30 to read and append once for each of its 600,000 pairs of publisher and log. The slower reads are the likely cause. Its publishers'
+  restart with TLS was therefore not measured again on six nodes; with the first version, 72% missed for the remaining 15 s, and over 99% at ffa0747.
+- **Idle publishers.** 30,000 on twelve nodes take 467 MiB and 15% of a core per node. On one node with 4,500, half of 7% was the heartbeat that each stream gets every 5 s, and a quarter the sweeps.
+- The 5 ms delay of a stream whose appends are refused stays. Without it, three nodes with 10 publishers acknowledged 71,000 to 84,000/s of 200,000/s instead of 83,000 to 96,000 (three runs each).
 
 ## Failures and wrong guesses
 
