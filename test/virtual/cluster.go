@@ -14,7 +14,9 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
@@ -41,6 +43,10 @@ type Options struct {
 	Seed  uint64
 	// IsSecure enables TLS and tokens. The clients that the cluster creates then have the first admin token.
 	IsSecure bool
+	// GetVersionLimit, if not nil, is that of cluster.Config for every node. Its result must never decrease.
+	GetVersionLimit func() ids.ClusterVersion
+	// OnFileCreation, if not nil, is disk.Hooks.AfterCreation for every node, whose disk it also gets.
+	OnFileCreation func(nodeName string, nodeDisk *disk.Disk, path string)
 	// Configure, if not nil, changes the settings of each new node.
 	Configure func(*config.Node)
 }

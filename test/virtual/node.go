@@ -123,14 +123,18 @@ func (n *Node) startProcess(settings config.Node) {
 	n.logger.Info("PROCESS starts")
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &process{sockets: n.cluster.Network.StartProcess(n.Name), cancel: cancel, ended: make(chan struct{})}
-	p.mount = n.Disk.Mount(disk.Hooks{BeforeChange: n.countWrite, AfterWrite: n.reportWrite})
+	hooks := disk.Hooks{BeforeChange: n.countWrite, AfterWrite: n.reportWrite}
+	if observer, mounted := n.cluster.options.OnFileCreation, n.Disk; observer != nil {
+		hooks.AfterCreation = func(path string) { observer(n.Name, mounted, path) }
+	}
+	p.mount = n.Disk.Mount(hooks)
 	n.process = p
 	n.exitErr = nil
 	host := daemon.Host{
 		FS: p.mount, Network: p.sockets, Seed: n.random.Uint64(), ThreadCount: n.ThreadCount,
-		LookupHost: n.cluster.Network.LookupHost,
-		Exit:       func() { n.handleExit(p, nil) },
-		Abort:      func() { n.handleExit(p, errStopTimeout) },
+		LookupHost: n.cluster.Network.LookupHost, GetVersionLimit: n.cluster.options.GetVersionLimit,
+		Exit:  func() { n.handleExit(p, nil) },
+		Abort: func() { n.handleExit(p, errStopTimeout) },
 	}
 	if n.HasLimitedCPU {
 		host.Cores = new(modelledCore)

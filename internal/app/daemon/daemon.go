@@ -21,6 +21,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/admin"
@@ -45,6 +46,8 @@ type Host struct {
 	Network socket.Network
 	// LookupHost is that of cluster.Config.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
+	// GetVersionLimit is that of cluster.Config.
+	GetVersionLimit func() ids.ClusterVersion
 	// Descriptors limits the node's open files and connections.
 	Descriptors filelimit.Budget
 	// Seed, ThreadCount, HeapUsagePercent and IsStarved are those of node.Config.
@@ -184,6 +187,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 func (h Host) applyTo(config *cluster.Config) {
 	config.FS = h.FS
 	config.LookupHost = h.LookupHost
+	config.GetVersionLimit = h.GetVersionLimit
 	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.dialGRPC))
 	config.Node.Network = h.Network
 	config.Node.MaxStoreFiles = h.Descriptors.StoreFiles

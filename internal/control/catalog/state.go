@@ -38,10 +38,15 @@ type State struct {
 
 // NewState returns version 0 of a new cluster, in which founder is node 1 and the catalog's only voter.
 func NewState(clusterID string, founder Node, tokens ...Token) *State {
+	return NewStateAtVersion(ids.MaxClusterVersion, clusterID, founder, tokens...)
+}
+
+// NewStateAtVersion is NewState for a cluster that starts at clusterVersion.
+func NewStateAtVersion(clusterVersion ids.ClusterVersion, clusterID string, founder Node, tokens ...Token) *State {
 	founder.ID = 1
 	founder.State = NodeActive
 	state := (&State{ClusterID: clusterID}).Apply(&Delta{
-		ClusterVersion: ids.MaxClusterVersion,
+		ClusterVersion: clusterVersion,
 		PutNodes:       []Node{founder},
 		PutLogs:        []Log{NewLog(ids.CatalogLog, CatalogLogName, []ids.NodeID{founder.ID})},
 		PutTokens:      tokens,

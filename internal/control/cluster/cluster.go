@@ -51,6 +51,9 @@ type Config struct {
 	RepairAfter time.Duration
 	// TrustsVersion1Directory is the argument isTrusted of migrate.ConvertDirectory.
 	TrustsVersion1Directory bool
+	// GetVersionLimit returns the highest cluster version that the node lets its cluster start at or rise to. The default
+	// returns ids.MaxClusterVersion. A test returns a lower one to stand in for an older program.
+	GetVersionLimit func() ids.ClusterVersion
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
@@ -109,6 +112,9 @@ func Open(config Config) (*Cluster, error) {
 	if config.RepairAfter == 0 {
 		config.RepairAfter = defaultRepairAfter
 	}
+	if config.GetVersionLimit == nil {
+		config.GetVersionLimit = func() ids.ClusterVersion { return ids.MaxClusterVersion }
+	}
 	config.Node.FS = node.SelectFileSystem(config.FS, config.Node.FaultInjection)
 	directory, err := datadir.Open(config.Node.FS, config.DataDirectory)
 	if err != nil {
@@ -133,6 +139,7 @@ func Open(config Config) (*Cluster, error) {
 		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses, ResolveAddress: c.resolveAddress,
 		Directory: directory, Cache: c.catalog, DurableCopy: c.durableCopy, Client: c.Client, Logger: c.logger,
 		Connect: c.connections.Connect, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
+		GetVersionLimit: config.GetVersionLimit,
 	})
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())

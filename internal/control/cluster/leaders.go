@@ -32,7 +32,7 @@ const (
 func (s *session) reconcileLeaders(ctx context.Context, position catalog.Position) *clusterv1.ReconcileLeadersResponse {
 	local := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
-		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+		MaxClusterVersion: uint32(s.config.GetVersionLimit()),
 		Healthy: !s.stopping.Load() && !local.Overloaded && replica.CanTakeOverInTime(local.FsyncDelay) &&
 			local.Cause == health.CauseNone && local.DiskFreeBytes >= LowDiskBytes,
 	}

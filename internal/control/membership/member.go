@@ -10,6 +10,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	DescribeSelf func() catalog.Node
 	// IsServing reports whether the node is open.
 	IsServing func() bool
+	// GetVersionLimit returns the cluster version at which Init founds a cluster.
+	GetVersionLimit func() ids.ClusterVersion
 }
 
 // Member holds the identity of one node. It is safe for concurrent use.

@@ -40,7 +40,7 @@ func (m *Member) Init(ctx context.Context, tokens ...catalog.Token) (string, err
 	if err := m.checkNoClusterExists(ctx); err != nil {
 		return "", err
 	}
-	state := catalog.NewState(ids.GenerateHexID(ClusterIDBytes), m.config.DescribeSelf(), tokens...)
+	state := catalog.NewStateAtVersion(m.config.GetVersionLimit(), ids.GenerateHexID(ClusterIDBytes), m.config.DescribeSelf(), tokens...)
 	state.NextLogID = catalog.DeriveFirstLogID(state.ClusterID)
 	if err := m.adoptMembership(state, state.NodeByName(m.config.Name).ID); err != nil {
 		return "", err

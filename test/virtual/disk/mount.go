@@ -17,6 +17,8 @@ type Hooks struct {
 	BeforeChange func()
 	// AfterWrite runs after each successful WriteAt.
 	AfterWrite func(Write)
+	// AfterCreation runs with the new path after each successful Rename, Link, and Open with vfs.Create.
+	AfterCreation func(path string)
 }
 
 // Mount is one process's access to a Disk. It implements vfs.FS.
@@ -108,6 +110,20 @@ func (m *Mount) runSync(sync func() error) error {
 	return m.runChange(sync)
 }
 
+func (m *Mount) announceCreation(path string) {
+	if m.hooks.AfterCreation != nil {
+		m.hooks.AfterCreation(path)
+	}
+}
+
+func (m *Mount) runCreation(path string, operation func() error) error {
+	err := m.runChange(operation)
+	if err == nil {
+		m.announceCreation(path)
+	}
+	return err
+}
+
 // Open implements vfs.FS.
 func (m *Mount) Open(path string, flags vfs.Flags) (vfs.File, error) {
 	if flags&(vfs.Create|vfs.Truncate) != 0 {
@@ -116,6 +132,9 @@ func (m *Mount) Open(path string, flags vfs.Flags) (vfs.File, error) {
 	opened, err := runQuery(m, func() (vfs.File, error) { return m.files.Open(path, flags) })
 	if err != nil {
 		return nil, err
+	}
+	if flags&vfs.Create != 0 {
+		m.announceCreation(path)
 	}
 	return &file{File: opened, mount: m, path: path}, nil
 }
@@ -138,12 +157,12 @@ func (m *Mount) MkdirAll(directory string) error {
 
 // Rename implements vfs.FS.
 func (m *Mount) Rename(oldPath, newPath string) error {
-	return m.runChange(func() error { return m.files.Rename(oldPath, newPath) })
+	return m.runCreation(newPath, func() error { return m.files.Rename(oldPath, newPath) })
 }
 
 // Link implements vfs.FS.
 func (m *Mount) Link(oldPath, newPath string) error {
-	return m.runChange(func() error { return m.files.Link(oldPath, newPath) })
+	return m.runCreation(newPath, func() error { return m.files.Link(oldPath, newPath) })
 }
 
 // Remove implements vfs.FS.

@@ -30,6 +30,10 @@ type logState struct {
 	// isRetentionUnknown means that a change of the retention has failed, and may take effect at any time.
 	isRetentionUnknown bool
 	probeWriter        *history.Writer
+	// recoveryCalls has the times of the requests for a forced recovery.
+	recoveryCalls []history.Period
+	// mayReuseOffsets means that one of them may have run below cluster version 4. That is the bug former-offsets.
+	mayReuseOffsets bool
 
 	appendsMutex sync.Mutex
 	appends      map[history.ID]*history.Append
@@ -86,6 +90,8 @@ func (s *scenario) recreateLog() {
 func (s *scenario) replaceLog(node *virtual.Node, log *logState, deletion *weirv1.DeleteLogRequest) {
 	replaceLog := func(ctx context.Context) error {
 		_, deleteErr := node.Admin.DeleteLog(ctx, deletion)
+		// Cluster version 3 refuses the name of a deleted log.
+		s.allowUpgrade()
 		createErr := s.createLog(ctx, node, log)
 		current, err := node.Admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.name})
 		if err != nil || current.Id == deletion.LogId {

@@ -9,14 +9,15 @@ source_directory=internal
 source test/mutation.sh
 # A run stops at its first failing seed. The rarest mutation fails about one seed in twenty.
 seed_count=${SEEDS:-250}
+first_upgrade_seed=1000000
 go test -c -o "$work_directory/original.test" ./test/virtual/seeded
 
-# run_mutation NAME DIRECTORY ACTIONS prints a table row, and creates DIRECTORY/detected if a seed fails.
+# run_mutation NAME DIRECTORY ACTIONS [FIRST_SEED] prints a table row, and creates DIRECTORY/detected if a seed fails.
 run_mutation() {
-	local name=$1 directory=$2 actions=$3 seed check
+	local name=$1 directory=$2 actions=$3 first_seed=${4:-1} seed check
 	[[ -z ${ALL_ACTIONS:-} ]] || actions=
 	go test -c -vet=off -overlay "$directory/overlay.json" -o "$directory" ./test/virtual/seeded
-	GOMAXPROCS=1 "$directory/seeded.test" -test.failfast -seeds "$seed_count" -actions "$actions" \
+	GOMAXPROCS=1 "$directory/seeded.test" -test.failfast -first-seed "$first_seed" -seeds "$seed_count" -actions "$actions" \
 		>"$directory/output" 2>&1 || true
 	rm "$directory/seeded.test"
 	seed=$(sed -nE '/--- FAIL: TestSeeds\/seed=/{s/.*seed=([0-9]+).*/\1/p;q;}' "$directory/output")
@@ -79,6 +80,18 @@ check_mutation 'log time follows the wall clock' core/replica/admission.go \
 	'step-clock|change-retention|check-progress'
 check_mutation 'WAL ignores a failed fsync' storage/wal/writer.go \
 	'err := w.active.file.Sync()' '_ = w.active.file.Sync(); var err error' fail-disk-operations
+check_mutation 'recovered log uses offsets again' control/catalog/used_offsets.go \
+	'return skipOffsets(max(recovery.Offset, log.MinOffset()), recovery.Nonce)' 'return 0' force-recovery
+check_mutation 'upgrade entry precedes the cluster version' core/replica/settings.go \
+	'(r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)' 'ids.ClusterVersion4 > 0' heal $first_upgrade_seed
+check_mutation 'conversion precedes the checkpoint' storage/engine/convert.go \
+	'!durable.Sequencer.IsUpgraded()' 'durable.Sequencer == nil' heal $first_upgrade_seed
+check_mutation 'unmasked store gets a manifest' storage/store/manifest_file.go \
+	'current.salt != noSalt && current.end' 'current.end' heal $first_upgrade_seed
+check_mutation 'no store is converted' storage/engine/convert.go 'v == nil || !v.isUpgraded' 'true' heal $first_upgrade_seed
+check_mutation 'segment ends at a local size' storage/store/write.go \
+	'next.isVersion1() && !active.hasKeptBytes() &&' \
+	'!active.hasKeptBytes() && active.buffer.end >= 4096<<(s.directory.options.SegmentBytes%3) ||' heal $first_upgrade_seed
 
 echo "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
 echo '|---|---|---|'

@@ -58,7 +58,9 @@ func (s *scenario) forceDeletion() {
 func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.RecoverLogResponse {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
+	startTime := s.getTime()
 	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
+	s.recordRecoveryCall(logName, startTime)
 	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "response", response, "error", err)
 	return response
 }

@@ -29,6 +29,8 @@ type scenario struct {
 	startTime time.Time
 	history   history.History
 	logs      []*logState
+	// upgrade is nil in a run that starts at ids.MaxClusterVersion.
+	upgrade *upgradePlan
 	// isArchived has the records of all archives that have been exported.
 	isArchived map[history.ID]bool
 
@@ -47,9 +49,9 @@ type scenario struct {
 	hasRestartedNode bool
 }
 
-func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand) *scenario {
+func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand, plan *upgradePlan) *scenario {
 	s := &scenario{
-		Cluster: c, t: t, random: random, startTime: time.Now().Truncate(time.Hour),
+		Cluster: c, t: t, random: random, upgrade: plan, startTime: time.Now().Truncate(time.Hour),
 		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{}, isArchived: map[history.ID]bool{},
 	}
 	for index := range uint32(logCount) {
@@ -172,6 +174,7 @@ func (s *scenario) checkFinalState() {
 	var acknowledgedCount, readCount int
 	for _, log := range s.logs {
 		logAcknowledgedCount, logReadCount := s.checkPeriods(log)
+		s.checkOffsetsAreUnique(log)
 		acknowledgedCount += logAcknowledgedCount
 		readCount += logReadCount
 	}
@@ -179,6 +182,7 @@ func (s *scenario) checkFinalState() {
 	s.t.Logf("virtualSeconds=%.0f acknowledgedCount=%d readCount=%d",
 		s.getTime().Seconds(), acknowledgedCount, readCount)
 	s.VerifyReplicas()
+	s.checkSealedSegments()
 }
 
 func (s *scenario) logReplicasAfterFailure() {

@@ -19,7 +19,7 @@ import (
 
 var (
 	seedCount     = flag.Uint64("seeds", 6, "number of seeds")
-	firstSeed     = flag.Uint64("first-seed", 1, "lowest seed")
+	firstSeed     = flag.Uint64("first-seed", 1, "lowest seed; those from 1000000 on start at cluster version 3")
 	actionPattern = flag.String("actions", "", "regular expression that selects actions by name")
 )
 
@@ -90,7 +90,7 @@ func TestSeeds(t *testing.T) {
 	// Unlike with t.Parallel, the seeds start in order and -failfast stops them.
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for _, seed := range listSeeds() {
 		runs.Go(func() error {
 			t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { runSeed(t, seed, weighted) })
 			return nil
@@ -99,10 +99,23 @@ func TestSeeds(t *testing.T) {
 	require.NoError(t, runs.Wait())
 }
 
+// listSeeds adds one seed with an upgrade for every three without.
+func listSeeds() (seeds []uint64) {
+	for index := range *seedCount {
+		seeds = append(seeds, *firstSeed+index)
+	}
+	for index := uint64(0); *firstSeed < firstUpgradeSeed && index < *seedCount/3; index++ {
+		seeds = append(seeds, firstUpgradeSeed+*firstSeed/3+index)
+	}
+	return seeds
+}
+
 func runSeed(t *testing.T, seed uint64, weighted []action) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	virtual.Run(t, drawOptions(random, seed), func(t *testing.T, c *virtual.Cluster) {
-		s := newScenario(t, c, random)
+	options := drawOptions(random, seed)
+	plan := planUpgrade(seed, &options)
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		s := newScenario(t, c, random, plan)
 		stopClients := s.startClients(seed)
 		defer stopClients()
 		// A quiet catalog has cases of its own, such as a copy that stays current.
@@ -113,6 +126,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 		for step := range uint64(actionsPerSeed) {
 			// How many numbers an action draws depends on timing, so each has a source of its own.
 			s.random = rand.New(rand.NewPCG(seed, step+1))
+			s.advanceUpgrade(step)
 			s.sleepBetween(0, maxActionPause)
 			selected := drawElement(s.random, weighted...)
 			s.logEvent("ACTION " + selected.name)
@@ -120,6 +134,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 		}
 		s.sleepBetween(0, maxActionPause)
 		s.restoreHealth()
+		s.finishUpgrade()
 		stopClients()
 		s.checkFinalState()
 	})

@@ -1,0 +1,245 @@
+package seeded
+
+// This file checks the files of the stores. See docs/formats.md for their names.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
+)
+
+const (
+	// The low bits of a salt are its origin. A file with a higher origin than originConversion has frames of version 2.
+	originBits       = 3
+	originConversion = 1
+)
+
+// storeFile is what the name of a segment or a manifest says. salt is 0 for a manifest and for an unmasked segment.
+type storeFile struct {
+	path            string
+	log             ids.LogID
+	startByte, salt uint64
+}
+
+func isInStore(path string) bool { return filepath.Base(filepath.Dir(path)) == "store" }
+
+func parseStoreFile(path string) storeFile {
+	file := storeFile{path: path}
+	var ignored uint64
+	// The scan ends early for a name with fewer fields.
+	_, _ = fmt.Sscanf(filepath.Base(path), "%x-%x-%x-%x-%x-%x-%x",
+		&file.log, &ignored, &file.startByte, &ignored, &ignored, &ignored, &file.salt)
+	return file
+}
+
+// listSegmentFiles sorts its result by startByte.
+func listSegmentFiles(nodeDisk *disk.Disk) (files []storeFile) {
+	for _, path := range nodeDisk.ListFiles(virtual.DataDirectory) {
+		if isInStore(path) && filepath.Ext(path) == ".seg" {
+			files = append(files, parseStoreFile(path))
+		}
+	}
+	slices.SortFunc(files, func(a, b storeFile) int { return cmp.Compare(a.startByte, b.startByte) })
+	return files
+}
+
+type storeID struct {
+	nodeName string
+	log      ids.LogID
+}
+
+type walLocation struct {
+	disk      *disk.Disk
+	directory string
+}
+
+// fileChecker checks, at the creation of each masked file or manifest, that v0.3.0 can no longer run on its store.
+type fileChecker struct {
+	isUpgradeAllowed *atomic.Bool
+
+	mutex sync.Mutex
+	// wals has the WAL of the directory in which each node has last created a file.
+	wals          map[string]walLocation
+	hasMaskedFile map[ids.LogID]bool
+	isConverted   map[storeID]bool
+	violations    error
+}
+
+func newFileChecker(isUpgradeAllowed *atomic.Bool) *fileChecker {
+	return &fileChecker{
+		isUpgradeAllowed: isUpgradeAllowed,
+		wals:             map[string]walLocation{}, hasMaskedFile: map[ids.LogID]bool{}, isConverted: map[storeID]bool{},
+	}
+}
+
+func (c *fileChecker) getViolations() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.violations
+}
+
+func (c *fileChecker) countConvertedStores() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.isConverted)
+}
+
+func (c *fileChecker) listMaskedLogs() []ids.LogID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.hasMaskedFile))
+}
+
+func (c *fileChecker) checkCreation(nodeName string, nodeDisk *disk.Disk, path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if filepath.Base(filepath.Dir(path)) == "wal" {
+		c.wals[nodeName] = walLocation{nodeDisk, filepath.Dir(path)}
+	}
+	if !isInStore(path) || c.violations != nil {
+		return
+	}
+	c.wals[nodeName] = walLocation{nodeDisk, filepath.Join(path, "../../wal")}
+	if err := c.checkFormat(nodeName, parseStoreFile(path)); err != nil {
+		c.violations = fmt.Errorf("node=%s has created %s: %w", nodeName, path, err)
+	}
+}
+
+// checkFormat requires mutex.
+func (c *fileChecker) checkFormat(nodeName string, file storeFile) error {
+	id := storeID{nodeName, file.log}
+	switch {
+	case filepath.Ext(file.path) == ".manifest" && !c.hasMaskedFile[file.log]:
+		return errors.New("the log has no masked file")
+	case file.salt == 0:
+		return nil
+	case !c.isUpgradeAllowed.Load():
+		return errors.New("the cluster version is 3")
+	case file.salt&originBits == originConversion && !c.isConverted[id]:
+		c.isConverted[id] = true
+		if isCheckpointed, _, err := findUpgradeEntry(c.wals[nodeName], file.log); !isCheckpointed {
+			return errors.Join(errors.New("no durable checkpoint of the node covers the upgrade entry"), err)
+		}
+	case !c.hasMaskedFile[file.log]:
+		// A replica may apply a committed entry before its own WAL has synced it.
+		hasEntry := func(location walLocation) bool {
+			_, isDurable, _ := findUpgradeEntry(location, file.log) // The WAL of one node may be damaged.
+			return isDurable
+		}
+		if !slices.ContainsFunc(slices.Collect(maps.Values(c.wals)), hasEntry) {
+			return errors.New("no node has a durable upgrade entry")
+		}
+	}
+	c.hasMaskedFile[file.log] = true
+	return nil
+}
+
+// findUpgradeEntry examines what a power loss would leave of the WAL at location.
+func findUpgradeEntry(location walLocation, log ids.LogID) (isCheckpointed, isDurable bool, err error) {
+	opened, recovered, err := wal.Open(wal.Options{FS: location.disk.Clone().Files(), Directory: location.directory})
+	if err != nil {
+		return false, false, err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	logState := recovered.Logs[log]
+	if logState == nil {
+		return false, false, fmt.Errorf("the WAL has no log %d", log)
+	}
+	if logState.Checkpoint != nil {
+		saved, decodeErr := checkpoint.Decode(logState.Checkpoint)
+		state, stateErr := apply.DecodeState(saved)
+		if err := errors.Join(decodeErr, stateErr); err != nil {
+			return false, false, err
+		}
+		isCheckpointed = state.Sequencer.IsUpgraded()
+	}
+	return isCheckpointed, isCheckpointed || slices.ContainsFunc(logState.Entries, func(entry raft.Entry) bool {
+		var payload sequencer.Payload
+		return entry.Kind == raft.EntryControl && payload.Decode(entry.Data) == nil && payload.Command == sequencer.CommandBeginHistory
+	}), nil
+}
+
+// sealedSegment is a segment of frame version 2 that has a successor.
+type sealedSegment struct {
+	storeFile
+	nodeName      string
+	endByte       uint64
+	frames, index []byte
+}
+
+// readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its file is local.
+func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSegment, err error) {
+	files := slices.DeleteFunc(listSegmentFiles(node.Disk), func(file storeFile) bool { return file.log != log })
+	for index := 0; index+1 < len(files); index++ {
+		file := files[index]
+		if origin := file.salt & originBits; origin <= originConversion || (index == 0 && origin == originBits) {
+			continue
+		}
+		segment := sealedSegment{storeFile: file, nodeName: node.Name, endByte: files[index+1].startByte}
+		if segment.frames, err = vfs.ReadFile(node.Disk.Files(), file.path); err != nil {
+			return nil, err
+		}
+		// Padding, or the former content of a reused file, may follow the frames.
+		segment.frames = segment.frames[:min(uint64(len(segment.frames)), segment.endByte-segment.startByte)]
+		// A store rebuilds a missing or unreadable index when it needs it.
+		segment.index, _ = vfs.ReadFile(node.Disk.Files(), strings.TrimSuffix(file.path, ".seg")+".idx")
+		segments = append(segments, segment)
+	}
+	return segments, nil
+}
+
+// checkSealedSegments requires that sealed segments which overlap have the same bounds, salt and content on all replicas.
+func (s *scenario) checkSealedSegments() {
+	for _, log := range s.logs {
+		var segments []sealedSegment
+		description := s.describeSettledLog(log)
+		s.WaitUntil("the sealed segments are equal", func(context.Context) error {
+			segments = nil
+			for _, node := range s.ListReplicas(description) {
+				own, err := readSealedSegments(node, ids.LogID(description.Id))
+				if err != nil {
+					return err
+				}
+				segments = append(segments, own...)
+			}
+			return s.compareSegments(segments)
+		})
+		s.t.Logf("sealedSegmentCount=%d", len(segments))
+	}
+}
+
+func (s *scenario) compareSegments(segments []sealedSegment) error {
+	for index, a := range segments {
+		for _, b := range segments[:index] {
+			if a.endByte <= b.startByte || b.endByte <= a.startByte {
+				continue
+			}
+			areFramesEqual := a.startByte == b.startByte && a.endByte == b.endByte && a.salt == b.salt && bytes.Equal(a.frames, b.frames)
+			// Damage to an index remains until a read needs that section.
+			areIndexesEqual := s.hasDamagedDisk || bytes.Equal(a.index, b.index)
+			if !areFramesEqual || !areIndexesEqual {
+				return fmt.Errorf("%s on %s differs from %s on %s: areFramesEqual=%t areIndexesEqual=%t",
+					a.path, a.nodeName, b.path, b.nodeName, areFramesEqual, areIndexesEqual)
+			}
+		}
+	}
+	return nil
+}
