@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const archivedLog = 7
@@ -103,6 +105,7 @@ type damagedTailSource struct {
 	fs             *vfs.MemFS
 	lastValueBytes int
 	hasWAL         bool
+	isVersion1     bool
 	// damage gets the segment's file and the offset of its last frame.
 	damage func(file vfs.File, frameOffset int64) error
 }
@@ -112,12 +115,19 @@ func (damagedTailSource) MoveStores(ids.LogID, string) error { return nil }
 func (s damagedTailSource) ExtractRecords(
 	log ids.LogID, destination *store.Directory,
 ) (extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error) {
-	frames, end := store.AppendHeaderFrame(nil, store.SegmentID{Log: log}, store.Progress{})
-	var lastStart store.Position
+	var frames []byte
+	var lastStart, end store.Position
+	if !s.isVersion1 {
+		frames, end = store.AppendHeaderFrame(nil, store.SegmentID{Log: log}, store.Progress{})
+	}
 	for _, valueBytes := range []int{1, s.lastValueBytes} {
 		records := record.Append(nil, record.Record{Value: bytes.Repeat([]byte("x"), valueBytes)})
 		lastStart = end
-		frames, end = store.AppendRecordsFrame(frames, end, store.Batch{RecordCount: 1, Records: records}, store.Progress{})
+		if batch := (store.Batch{RecordCount: 1, Records: records}); s.isVersion1 {
+			frames, end = store.AppendFrame(frames, end, batch)
+		} else {
+			frames, end = store.AppendRecordsFrame(frames, end, batch, store.Progress{})
+		}
 	}
 	opened, err := destination.Open(store.Name{Log: log}, store.Extent{})
 	if err != nil {
@@ -167,20 +177,29 @@ func TestArchiveExportReportsAnUnreadableTail(t *testing.T) {
 		"zeroed blocks":        {damagedTailSource{lastValueBytes: 5000, damage: writeZeros(0, 6000)}, 1, errUnreadableTail},
 		"beyond the WAL's end": {damagedTailSource{lastValueBytes: 100, hasWAL: true, damage: truncateFrame}, 1, nil},
 	} {
-		t.Run(name, func(t *testing.T) {
-			test.source.fs = vfs.NewMemFS()
-			directory, err := archive.OpenDirectory(test.source.fs, "/archives")
-			require.NoError(t, err)
-			require.NoError(t, directory.Create(archive.Origin{Log: archivedLog}, test.source))
-			var output bytes.Buffer
-			command := &cobra.Command{}
-			command.SetOut(&output)
-			err = exportRecords(command, 0, func(from uint64) (*weirv1.ReadArchiveResponse, error) {
-				return admin.ReadArchivePage(directory, &weirv1.ReadArchiveRequest{Id: archive.FormatID(archivedLog, 0), From: from})
+		for _, test.source.isVersion1 = range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s,isVersion1=%t", name, test.source.isVersion1), func(t *testing.T) {
+				test.source.fs = vfs.NewMemFS()
+				directory, err := archive.OpenDirectory(test.source.fs, "/archives")
+				require.NoError(t, err)
+				require.NoError(t, directory.Create(archive.Origin{Log: archivedLog}, test.source))
+				var output bytes.Buffer
+				command := &cobra.Command{}
+				command.SetOut(&output)
+				err = exportRecords(command, 0, func(from uint64) (*weirv1.ReadArchiveResponse, error) {
+					return admin.ReadArchivePage(directory, &weirv1.ReadArchiveRequest{Id: archive.FormatID(archivedLog, 0), From: from})
+				})
+				requireExport := func(t require.TestingT) {
+					require.Equal(t, test.expectedRecordCount, strings.Count(output.String(), "\n"))
+					require.ErrorIs(t, err, test.expectedErr)
+				}
+				if test.source.isVersion1 && name != "intact" {
+					knownbug.ExpectFailure(t, "unlinked-prefix", requireExport)
+				} else {
+					requireExport(t)
+				}
 			})
-			require.Equal(t, test.expectedRecordCount, strings.Count(output.String(), "\n"))
-			require.ErrorIs(t, err, test.expectedErr)
-		})
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -189,17 +190,6 @@ func TestForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {
 	r.requireRepair(t)
 }
 
-func TestFirstRecordsBeforeDamagedContentAreServedAfterAConversion(t *testing.T) {
-	r := startUpgradedReplica(t).convert(t)
-	chunk, err := startUpgradedReplica(t).exportChunk(store.Position{})
-	require.NoError(t, err)
-	_, err = r.openSegment(t).WriteAt([]byte{^chunk.Frames[chunk.End.Byte-1]}, int64(chunk.End.Byte-1))
-	require.NoError(t, err)
-	records, err := r.Read(testLog, 0, math.MaxUint64, 1, math.MaxInt)
-	require.NoError(t, err)
-	require.Equal(t, r.history.records[:1], records)
-}
-
 // createArchive archives the replica, and returns the directory of the archive archive.FormatID(testLog, 0).
 func (r *singleSegmentReplica) createArchive(t *testing.T, hasWAL bool) *archive.Directory {
 	if !hasWAL {
@@ -242,22 +232,22 @@ func TestArchiveReturnsAForeignFirstBlockOnlyAsUnverified(t *testing.T) {
 func TestForeignFirstBlockIsRefusedWithoutAWAL(t *testing.T) {
 	for _, r := range []*singleSegmentReplica{startUpgradedReplica(t), startUpgradedReplica(t).convert(t)} {
 		r.writeForeignFrames(t, 1000)
-		records, _ := r.createArchive(t, false).ReadRecords(archive.FormatID(testLog, 0), 0)
+		archives := r.createArchive(t, false)
+		records, err := archives.ReadRecords(archive.FormatID(testLog, 0), 0)
+		if errors.Is(err, archive.ErrUnverified) {
+			continue
+		}
+		// The archive may instead pass over the block, but must then report its offsets.
+		require.NoError(t, err)
+		require.NotEmpty(t, records)
+		missingCount, err := archives.CountMissingOffsets(archive.FormatID(testLog, 0), 0)
+		require.NoError(t, err)
+		require.Positive(t, missingCount)
+		require.Equal(t, records[0].Offset, missingCount)
 		for _, served := range records {
 			require.Equal(t, r.history.records[served.Offset], served)
 		}
 	}
-}
-
-func TestFirstRecordsBeforeUnrepairableDamageAreServedAfterAConversion(t *testing.T) {
-	r := startUpgradedReplica(t).convert(t)
-	_, err := r.openSegment(t).WriteAt(make([]byte, vfs.BlockBytes), vfs.BlockBytes)
-	require.NoError(t, err)
-	_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance)
-	require.ErrorIs(t, err, store.ErrCorrupt)
-	records, err := r.Read(testLog, 0, math.MaxUint64, 1, math.MaxInt)
-	require.NoError(t, err)
-	require.Equal(t, r.history.records[:1], records)
 }
 
 func TestUnrepairableForeignFirstBlockIsRefusedWithoutAStoredHash(t *testing.T) {

@@ -3,6 +3,7 @@ package fencing
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -72,7 +74,7 @@ func TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock(t *testing.T) {
 	} {
 		for foreignIndex := range 2 {
 			t.Run(fmt.Sprintf("%s,foreignIndex=%d", name, foreignIndex), func(t *testing.T) {
-				runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+				runInBothFormats(t, func(t *testing.T, f fixture, _ bool) {
 					outdated, values := f.loseWALsWithAForeignBlock(foreignIndex, test.valueCount, test.foreignAge)
 					require.NoError(t, f.tryRecovery(outdated, testLog))
 					time.Sleep(healTime)
@@ -84,7 +86,7 @@ func TestRecoveryRestoresEveryRecordBesideAForeignFirstBlock(t *testing.T) {
 }
 
 func TestRecoveryAvoidsANewerForeignBlockWithMoreRecordsThanTheLog(t *testing.T) {
-	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+	runInBothFormats(t, func(t *testing.T, f fixture, _ bool) {
 		outdated, values := f.loseWALsWithAForeignBlock(0, 20, 0)
 		require.NoError(t, f.tryRecovery(outdated, testLog))
 		time.Sleep(healTime)
@@ -104,7 +106,7 @@ func (f fixture) appendLargeValues(prefix string, count int) (values []string) {
 
 func TestRecoveryAvoidsAnOlderForeignStartOfTwoBlocks(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+	runInBothFormats(t, func(t *testing.T, f fixture, _ bool) {
 		replicas := f.FindReplicas(testLog)
 		time.Sleep(checkpointTime)
 		replicas[2].Stop()
@@ -124,7 +126,7 @@ func TestRecoveryKeepsTheFirstBlockBeforeANewerForeignBlock(t *testing.T) {
 	t.Parallel()
 	for _, isForeign := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isForeign=%t", isForeign), func(t *testing.T) {
-			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+			runInBothFormats(t, func(t *testing.T, f fixture, isUnconverted bool) {
 				replicas := f.FindReplicas(testLog)
 				values := append([]string{"shared"}, f.appendLargeValues("early", 5)...)
 				replicas[2].Stop()
@@ -146,7 +148,14 @@ func TestRecoveryKeepsTheFirstBlockBeforeANewerForeignBlock(t *testing.T) {
 				actual, err := f.readValues(replicas[2], testLog)
 				require.NoError(t, err)
 				require.Equal(t, values[:len(actual)], actual)
-				require.Greater(t, len(actual), 10)
+				requireFirstBlock := func(t require.TestingT) { require.Greater(t, len(actual), 10) }
+				if !isUnconverted {
+					requireFirstBlock(t)
+					return
+				}
+				require.GreaterOrEqual(t, len(actual), 6)
+				require.Subset(t, slices.Concat(f.readArchives(testLog, true)...), values[len(actual):11])
+				knownbug.ExpectFailure(t, "unlinked-prefix", requireFirstBlock)
 			})
 		})
 	}

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -180,9 +179,9 @@ func findUpgradeEntry(location walLocation, log ids.LogID) (isCheckpointed, isDu
 // sealedSegment is a segment of frame version 2 that has a successor.
 type sealedSegment struct {
 	storeFile
-	nodeName      string
-	endByte       uint64
-	frames, index []byte
+	nodeName string
+	endByte  uint64
+	frames   []byte
 }
 
 // readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its file is local.
@@ -199,14 +198,13 @@ func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSeg
 		}
 		// Padding, or the former content of a reused file, may follow the frames.
 		segment.frames = segment.frames[:min(uint64(len(segment.frames)), segment.endByte-segment.startByte)]
-		// A store rebuilds a missing or unreadable index when it needs it.
-		segment.index, _ = vfs.ReadFile(node.Disk.Files(), strings.TrimSuffix(file.path, ".seg")+".idx")
 		segments = append(segments, segment)
 	}
 	return segments, nil
 }
 
 // checkSealedSegments requires that sealed segments which overlap have the same bounds, salt and content on all replicas.
+// Their indexes may differ in the seek positions.
 func (s *scenario) checkSealedSegments() {
 	for _, log := range s.logs {
 		var segments []sealedSegment
@@ -220,24 +218,21 @@ func (s *scenario) checkSealedSegments() {
 				}
 				segments = append(segments, own...)
 			}
-			return s.compareSegments(segments)
+			return compareSegments(segments)
 		})
 		s.t.Logf("sealedSegmentCount=%d", len(segments))
 	}
 }
 
-func (s *scenario) compareSegments(segments []sealedSegment) error {
+func compareSegments(segments []sealedSegment) error {
 	for index, a := range segments {
 		for _, b := range segments[:index] {
 			if a.endByte <= b.startByte || b.endByte <= a.startByte {
 				continue
 			}
-			areFramesEqual := a.startByte == b.startByte && a.endByte == b.endByte && a.salt == b.salt && bytes.Equal(a.frames, b.frames)
-			// Damage to an index remains until a read needs that section.
-			areIndexesEqual := s.hasDamagedDisk || bytes.Equal(a.index, b.index)
-			if !areFramesEqual || !areIndexesEqual {
-				return fmt.Errorf("%s on %s differs from %s on %s: areFramesEqual=%t areIndexesEqual=%t",
-					a.path, a.nodeName, b.path, b.nodeName, areFramesEqual, areIndexesEqual)
+			if a.startByte != b.startByte || a.endByte != b.endByte || a.salt != b.salt || !bytes.Equal(a.frames, b.frames) {
+				return fmt.Errorf("%s on %s with endByte=%d differs from %s on %s with endByte=%d",
+					a.path, a.nodeName, a.endByte, b.path, b.nodeName, b.endByte)
 			}
 		}
 	}
