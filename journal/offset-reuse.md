@@ -67,7 +67,7 @@ Two mutations of the deletion's bound survived the first tests. Under load the l
 exceeded the few lost records. The tests now cut off the leader right after a commit, and lose 5,000 records.
 
 The seeded runs detect a recreated log that uses offsets again, at seed 9. The same mutation of a recovery went unnoticed for five minutes of seeds, probably because
-their consumer is a Go client, whose generation covers that case. Only the named tests check a recovery's skip.
+their consumer is a Go client, whose generation covers that case. They now also require that no offset is acknowledged twice, which detects it.
 
 A store without its WAL had lost its gaps, and an archive counted 10^14 records. Both now find the gaps in the frames.
 

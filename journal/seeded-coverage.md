@@ -34,6 +34,33 @@ The runs accept two outcomes that seeds showed:
 - A node whose directory has lost a file exits if its disk is too full to create it again.
 - A leader whose firewall refuses only new connections stays the leader, and a Go client without a connection to it cannot append.
 
+## Upgrades and sealed segments
+
+No seed started at cluster version 3, so none converted a store. A stopped node can hold the version, but then no action finds a healthy cluster.
+`cluster.Config.GetVersionLimit` holds it instead. These runs have their own range of seeds, so the others keep their draws.
+
+| Check | Mutation that it detects |
+|---|---|
+| No masked file before the cluster version and a durable upgrade entry | The upgrade entry precedes the cluster version |
+| The WAL of a disk's durable copy has an upgraded checkpoint at the first conversion | A conversion precedes the checkpoint |
+| No manifest before a masked file | An unmasked store gets a manifest |
+| Every store is converted | No store is converted |
+| Sealed segments have equal bounds, salts and bytes | A segment ends at a local size |
+| No offset is acknowledged twice | A recovered log uses offsets again |
+
+- The first version of the file checks looked in the wrong directory, and passed. A run now fails if its checker has seen no masked file.
+- Sealed indexes seemed to be equal too. They differed in 4 of 19 seeds, in three of them by one seek position: a block begins wherever a node has
+  written its index or restarted. Only the frames are compared. An index cannot be verified against a peer's checksum.
+- The check of continuations failed 2 of 150 seeds with `uncommitted-offsets`. It excused a survivor's uncommitted record only if that was never acknowledged,
+  but the former majority can acknowledge its retry at another offset.
+
+## Unconverted segments
+
+The tests of foreign blocks had moved to masked segments, which left the format of v0.3.0 untested in whole clusters. They now run in both.
+Where v0.3.0 served the records before damage in a first segment, they are now withheld (`unlinked-prefix`). That prefix and another log's first block both
+begin at the zero position and end at a frame that does not verify. v0.3.0 guessed between them, and served foreign records ([frames-1](bug-frames-1-foreign-first-block.md)).
+Each such case is an expected failure. Those of whole clusters also require that an archive has the records.
+
 ## The simulator's exemption
 
 After a rollback without a trace, `test/sim` suspected no node until the victim had caught up. The promise needs only one reachable witness.
