@@ -193,7 +193,8 @@ func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSeg
 			continue
 		}
 		segment := sealedSegment{storeFile: file, nodeName: node.Name, endByte: files[index+1].startByte}
-		if segment.frames, err = vfs.ReadFile(node.Disk.Files(), file.path); err != nil {
+		segment.frames, err = vfs.ReadFile(node.Disk.Files(), file.path)
+		if err != nil {
 			return nil, err
 		}
 		// Padding, or the former content of a reused file, may follow the frames.
