@@ -65,6 +65,8 @@ generators saturated under overload. Those runs differ by tens of percent, so on
   cycles, six nodes served 2,600/s of 60,000/s and did not recover, although no peer was suspected.
 - **Sleeping is free.** Connections that lacked memory each polled every 5 ms. They now share 5,000 polls a second. Streams with unread bytes each got a heartbeat every 50 ms, which took half of the granted time.
 - **Appends that wait for the CPU looked like a slow network** to the classifier, which would move the node's leaders. They are no longer evidence.
+  On 60 machines, nodes still called themselves slow, with client delays of up to two minutes. That was no shortage: an entry node took the delay of a request from its first append,
+  whose send time forwarding had moved to the leader's clock. It now uses the first append that it leads. The run was not repeated.
 
 ## Log output
 

@@ -339,7 +339,8 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	}
 	if len(batch) > 0 {
 		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
-		delay := computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs))
+		// The send time of an append that was forwarded is now on its leader's clock, so only batch tells the delay.
+		delay := batch[0].TimeoutStart.Sub(cmp.Or(batch[0].SendTime, batch[0].TimeoutStart))
 		isEvidence := !a.isForwarded && a.transit.recordArrival(a.service.clock.readElapsed(), delay, queueDelay)
 		if isEvidence {
 			localNode.RecordClientDelay(delay, len(batch))
