@@ -83,3 +83,26 @@ the applier, waits for the checkpointer and swaps the view under their locks, so
 
 The engine took the start of its first segment for a trim, and a leader then proposed that trim. With evicted segments, that would delete history everywhere.
 The checkpoint now records the committed trim that allowed an early removal. A range between the log's first offset and the first local one gives `ErrNotLocal`.
+
+## The test on real processes
+
+An independent test ran `weir serve` with segments of 64 KiB, mostly on stores that ffa0747 had written. Its HTTP clients compared each read, search by time,
+key lookup and repeated idempotency key with the acknowledged appends. It then ran `weir verify` and compared the replicas' files.
+
+| Faults | Size | Lost or wrong records |
+|---|---|---|
+| Power losses, kills, pauses, full disks and moves, from the version's rise on; a return to ffa0747 before it | 2 runs on four nodes | 0 |
+| Power losses and kills under `weir bench` with keys, during a rolling upgrade | 300,000 appends, 4,202 equal segments | 0 |
+| Trims, with power losses and removed manifests | 2,000 segments | 0 |
+| Deleted, truncated, swapped, stale and foreign files on one replica | 2 runs, one during the conversion | 0 |
+| Disjoint damage on all replicas, and a power loss during the repair | 8 rounds of about 100 files | 0 |
+| An older history's files after a forced recovery | 6 logs | 0 |
+| Damage on a sole replica, with and without its WAL, and in its archive | Over 300 logs | See the first find |
+
+- **A sole replica without its WAL and first segment was recovered silently** ([procedures-1](bug-procedures-1-missing-first-segment.md#a-sole-replica)).
+- **The conversion used the disk's reserve.** With 45 MiB free, each pass copied until `ENOSPC`, so the disk was completely full every few seconds.
+  A segment now waits until its copy leaves twice the reserve (`TestConversionLeavesTheReservedDiskSpace`).
+- **An export stopped at damage without naming an offset**, so the operator had to search for the next intact record (`TestArchiveNamesTheOffsetAfterDamage`).
+  With the named offsets, the exports of 72 logs had every intact record.
+- **Files of one segment can differ**, although their frames are equal: in the end marker and old content of a reused file, in bytes that damage has left after the seal,
+  and where damage had cut the open segment short. An upload must therefore read the stream, not copy a file.

@@ -173,5 +173,11 @@ func readStore(
 			return nil, err
 		}
 	}
-	return opened.Read(query, extent.End)
+	records, err := opened.Read(query, extent.End)
+	if errors.Is(err, store.ErrCorrupt) {
+		if intactOffset, findErr := opened.FindIntactOffset(from, extent.End); findErr == nil {
+			err = fmt.Errorf("offsets %d to %d are unreadable; continue from offset %d: %w", from, intactOffset-1, intactOffset, err)
+		}
+	}
+	return records, err
 }

@@ -89,6 +89,27 @@ func TestArchiveOfATornStoreReturnsEveryIntactRecord(t *testing.T) {
 	}
 }
 
+func TestArchiveNamesTheOffsetAfterDamage(t *testing.T) {
+	const firstDamagedOffset, nextIntactOffset = 5, 8
+	fs, frames := writeUnsyncedStore(t, true, 8192, func(written *store.Store) { require.NoError(t, written.Sync()) })
+	path := listSegments(t, fs)[0]
+	content, err := vfs.ReadFile(fs, path)
+	require.NoError(t, err)
+	for _, frame := range frames[firstDamagedOffset:nextIntactOffset] {
+		clear(content[bytes.Index(content, frame):][:len(frame)])
+	}
+	require.NoError(t, vfs.WriteFile(fs, path, content))
+	archives, err := archive.OpenDirectory(fs, "/archives")
+	require.NoError(t, err)
+	require.NoError(t, archives.Create(archive.Origin{Log: testLog}, startNode(t, fs).Engine))
+	_, err = archives.ReadRecords(archive.FormatID(testLog, 0), firstDamagedOffset)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	require.ErrorContains(t, err, "offsets 5 to 7 are unreadable; continue from offset 8")
+	records, err := archives.ReadRecords(archive.FormatID(testLog, 0), nextIntactOffset)
+	require.NoError(t, err)
+	require.EqualValues(t, nextIntactOffset, records[0].Offset)
+}
+
 func TestArchiveWithoutAWALCountsTheOffsetsOfALostFirstSegment(t *testing.T) {
 	fs, _ := writeUnsyncedStore(t, !isLegacyRun, 8192)
 	require.NoError(t, fs.Remove(listSegments(t, fs)[0]))

@@ -124,6 +124,23 @@ func (s *Store) scanIntactFrames(from, limit Position, visit frameVisitor) error
 	return nil
 }
 
+// FindIntactOffset returns the first offset of the first intact frame that starts after offset, or limit.Offset.
+func (s *Store) FindIntactOffset(offset uint64, limit Position) (uint64, error) {
+	v, err := s.getView(limit, func(p Position) bool { return p.Offset > offset })
+	if err != nil {
+		return 0, err
+	}
+	intactOffset := limit.Offset
+	err = s.scanIntactFrames(v.start, limit, func(_ Position, f frame) bool {
+		isMatch := f.recordCount() > 0 && f.offset() > offset
+		if isMatch {
+			intactOffset = f.offset()
+		}
+		return !isMatch
+	})
+	return intactOffset, err
+}
+
 // FindEventTime returns the offset of the first record from firstOffset on whose event time, in Unix milliseconds, is at
 // least eventTime, or limit.Offset. It reads only the index blocks that have such a time.
 func (s *Store) FindEventTime(eventTime int64, firstOffset uint64, limit Position) (uint64, error) {
