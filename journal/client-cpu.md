@@ -48,7 +48,8 @@ generators saturated under overload. Those runs differ by tens of percent, so on
 
 - **Goodput under overload** is a third of the highest rate, and the aim was 90%. Plain gRPC fell to 550/s of 75,000/s on six nodes, and HTTP, whose generators were saturated, to almost
   nothing. Both still missed 5 s after the end, although no peer was suspected. At ffa0747 they collapsed too. A call that waits for up to a second on each of two nodes is served after
-  its deadline, and a refusal costs over half of a success. A shorter wait was not tried: it would turn the queue after a failover into `busy`.
+  its deadline, and a refusal costs over half of a success. Refusing unary appends after 100 ms, once one had waited for 700 ms, was worse: 1,000 to 3,600/s of 36,000/s on
+  three nodes, against 1,600 to 20,000/s (two runs each).
 - **Reads pay for the appends' latency.** Small grants batch fewer of them, so a saturated node serves far fewer lookups than before.
 - With TLS, the generator of ffa0747 needed 49 s instead of under 30 to read and append once for each of its 600,000 pairs of publisher and log. The slower reads are the likely cause. Its publishers'
   restart with TLS was therefore not measured again on six nodes; with the first version, 72% missed for the remaining 15 s, and over 99% at ffa0747.
