@@ -93,6 +93,7 @@ key lookup and repeated idempotency key with the acknowledged appends. It then r
 |---|---|---|
 | Power losses, kills, pauses, full disks and moves, from the version's rise on; a return to ffa0747 before it | 2 runs on four nodes | 0 |
 | Power losses and kills under `weir bench` with keys, during a rolling upgrade | 300,000 appends, 4,202 equal segments | 0 |
+| Power losses, damage, moves and changes of the program at cluster version 3, then a return of all nodes to ffa0747 | 2 runs on four nodes; no file of version 4 | 0 |
 | Trims, with power losses and removed manifests | 2,000 segments | 0 |
 | Deleted, truncated, swapped, stale and foreign files on one replica | 2 runs, one during the conversion | 0 |
 | Disjoint damage on all replicas, and a power loss during the repair | 8 rounds of about 100 files | 0 |
