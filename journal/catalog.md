@@ -101,3 +101,7 @@ Those runs found two more faults in their first hundred seeds. To confirm a susp
 every 3 s. But that move replaces the controller and its timer, and each change starts a round, so the leader moved ten times a second and the replica never caught up.
 A new controller now counts its start as the last election. And `weir verify` failed on a pooled connection in its backoff, just after the status had reached that
 node on a new one. It now falls back in the same way.
+
+An independent test raced calls at different nodes on real processes, while it froze the catalog's leader 17 times: 226 creations of one name, 114 deletions,
+325 updates of different fields of one log and 153 creations of one token, beside moves and a decommissioning. Each name had one winner, and no update was lost. Without faults, a decommissioning
+never succeeded together with a fifth replica (15 races), topics stayed whole (60), and four callers filled five nodes to at most their limit of 5,461 replicas.

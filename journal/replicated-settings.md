@@ -47,6 +47,27 @@ double the keys of a busy log, which is frames-3; a busy log has no other steps.
 - **Deleting the catalog's carry-over** was planned, and is wrong. If the log is recovered together with the catalog, the former majority's raise is in a
   history of the log that is archived. The carry-over also keeps `weir log describe` in step with the log.
 
+## Found by an independent test
+
+- **A partial update applied a recovered catalog's other limits.** The catalog had a minute and the log an hour, and an update of the window removed
+  every record without a confirmation. A revision now has the set of limits that no update has named since the recovery, and those only rise. Asking the
+  leader for its values instead would race with the former majority's updates. An update of such a limit is checked for a loss as if the log had none.
+- **A confirmed raise missed the keys that an upgraded leader had stored at version 3.** It no longer recorded their window, so the upgrade entry took
+  the raised one for theirs. On real processes, 2 of 12 combinations of leaders stored a key again, and none after the fix. The leader records the window
+  again. Without a record, the entry bounds it by the newest expiry less the time of the last append. Counting all keys as new would bring back frames-3.
+  That bound misses a raise through a node of v0.3.0 that a later key has followed, if the log's first key came before its leader's first commit.
+  The changelog therefore advises against such changes.
+- **A dead node of v0.3.0 filled the disks in silence.** A log with a retention of 5 MB reached 360 MB and stopped, and the status named only the version. Enforcing
+  the retention needs the deleted check of the catalog, so the status reports `retention` instead. A warning on every upgrade would stop scripts that wait for `healthy`.
+  With full disks, an empty replacement raised the version within 2 s. Appends resumed after 5.3 s in one run, and not within 60 s in the other, where only
+  the follower was full. It had no credit for an uncommitted append, behind which the upgrade entry and the replacement waited. That is full-follower in the
+  known issues, and needs no upgrade. No fix was tried.
+
+Three runs on real processes changed the age and the window 479 times under kills, freezes and blocked ports, two of them across a rolling upgrade. None of
+9,136 repeated keys and 4,758 reads showed an early expiry, whereas a check for limits of 1.5 times the size reported over 500 in each run. After a failover, 3,000 logs with
+an age of 40 s were all seen trimmed between 40 and 57 s. A lowered size took effect with full disks, and with apply stopped.
+Ten logs of one replica lost their WAL within one window of the upgrade, with a raise or a lowering before or after it, and kept all their keys.
+
 ## Cost
 
 Builds of ffa0747 and of this design alternated on one core of a heavily loaded machine.
@@ -59,7 +80,7 @@ Builds of ffa0747 and of this design alternated on one core of a heavily loaded 
 | Its messages and flushes per append | 4.017 and 7.755 | The same |
 
 The records from before the upgrade entry are still trimmed at marks, and a lowered size no longer adds any. If every node that knew an update is lost
-with the catalog, the log keeps the higher limits while the catalog shows the lower ones, until the next update.
+with the catalog, the log keeps the higher limits while the catalog shows the lower ones, until an update names them (inherited-limits in the known issues).
 
 ## Tests
 

@@ -36,3 +36,9 @@ dial on demand, the node itself included. So appends through other nodes failed 
 `socket.ResolvingNetwork` keeps each name's last answer, and uses it when a lookup fails or takes over 100 ms. Only "no such name" removes it. A stale address is safe, because
 both handshakes check the cluster and the node. A lookup also outlives the dial that began it, so a name server that takes 5 s no longer fails every dial of 3 s.
 A node that *starts* without DNS still reaches nobody; storing addresses on disk was rejected, because the others cannot rely on them either.
+
+## Independent test
+
+On real processes the status showed 50.0 to 50.1 appends/s for 50 over HTTP, 99.9 to 100.2 records/s for 100 from librdkafka, and 596 to 611 for 600 from 200 Go clients. Their slow first
+appends stayed in its p99 for 8 s. With a mock name server that was silent, failed or refused, every node stayed healthy and forwarded appends. A node with a new IP address was healthy
+within a second, also after "no such name". One that restarted without DNS was reported as not following, and was back 5 s after the name server.

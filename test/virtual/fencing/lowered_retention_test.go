@@ -11,7 +11,9 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const largeValueBytes = 1_000_000
@@ -129,5 +131,36 @@ func TestLoweredRetentionFreesTheFullDiskOfALaggingFollower(t *testing.T) {
 		f.setDisksFull(false)
 		time.Sleep(checkpointTime)
 		require.False(t, f.hasLargeSegment())
+	})
+}
+
+func TestLostReplicaIsReplacedBesideAFullFollowerThatLacksAnAppend(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		leader := f.FindLeader(testLog)
+		full, lost := f.ListOthers(leader)[0], f.ListOthers(leader)[1]
+		tryAppend := func() error {
+			request := &weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{Value: make([]byte, largeValueBytes)}}}
+			_, err := leader.Logs.Append(f.newContext(2*time.Second), request)
+			return err
+		}
+		lost.Kill()
+		time.Sleep(healTime)
+		// The append is on its way while the follower finds that its disk is full.
+		f.Network.SetLink(leader.Name, full.Name, network.Conditions{Delay: 200 * time.Millisecond})
+		time.Sleep(healTime)
+		result := make(chan error, 1)
+		go func() { result <- tryAppend() }()
+		f.setFaults(full, &weirv1.Faults{DiskFull: new(true)})
+		require.Error(t, <-result)
+		f.Network.Heal()
+		f.restartWithoutFiles(lost, "")
+		time.Sleep(time.Minute)
+		err := tryAppend()
+		knownbug.ExpectFailure(t, "full-follower", func(t require.TestingT) { require.NoError(t, err) })
+
+		f.setFaults(full, &weirv1.Faults{DiskFull: new(false)})
+		time.Sleep(healTime)
+		require.NoError(t, tryAppend())
 	})
 }
