@@ -25,22 +25,46 @@ func (s *Store) CutSegment(ctx context.Context, class iosched.Class, start Posit
 	return s.rewriteSegment(ctx, class, v, segmentName{start, v.salt})
 }
 
-// separateMissingSegments gives each segment whose header is among the repaired frames its own file again. Without a
-// manifest entry, a missing file has no name, so Repair writes its frames to the previous one. They stay there after a failure.
-func (s *Store) separateMissingSegments(repaired Chunk) {
-	var names []segmentName
+// Header identifies a segment by its first frame.
+type Header struct{ name segmentName }
+
+// ListHeaders returns the segments that begin in chunk, in stream order.
+func (s *Store) ListHeaders(chunk Chunk) (headers []Header) {
 	// Only the first segment can begin without its header.
 	storeStart := s.Extent().Start
-	_, _, _ = visitFrames(repaired.Frames, repaired.Start, noSalt, math.MaxUint64, func(start Position, f frame) bool {
+	_, _, _ = visitFrames(chunk.Frames, chunk.Start, noSalt, math.MaxUint64, func(start Position, f frame) bool {
 		if f.kind() == kindHeader || (!f.isVersion1() && start == storeStart) {
-			names = append(names, segmentName{start, selectSalt(s.name.Log, start, f)})
+			headers = append(headers, Header{segmentName{start, selectSalt(s.name.Log, start, f)}})
 		}
 		return true
 	})
-	for _, name := range slices.Backward(names) {
-		isMisplaced := func(v view) bool { return (v.start != name.start || !v.salt.hasVersion2()) && !s.isInspection }
-		if v, err := s.closeSegment(name.start, isMisplaced); err == nil && isMisplaced(v) {
-			_ = s.rewriteSegment(context.Background(), iosched.Apply, v, name)
+	return headers
+}
+
+// lacksFile reports whether the segment of header is a part of v, instead of having its own file.
+func (v view) lacksFile(header Header) bool {
+	return (v.start != header.name.start || !v.salt.hasVersion2()) && !v.store.isInspection
+}
+
+// CreateMissingSegment gives the segment of header an empty file, if it has none and lastChunk is its end. Otherwise, and
+// after a failure, Repair copies its frames to that file later. The hash chain from header must be known to reach
+// lastChunk.End, and no frame between them may be intact.
+func (s *Store) CreateMissingSegment(header Header, lastChunk Extent) {
+	v, err := s.closeSegment(header.name.start, func(view) bool { return false })
+	// Repair writes to one segment, so a chunk must not span two.
+	isLastChunk := v.end == lastChunk.End && header.name.start.Byte <= lastChunk.Start.Byte
+	if err == nil && isLastChunk && !v.isActive && v.lacksFile(header) {
+		_ = s.replaceFile(v, header.name, func(created *file) error { return errors.Join(created.writeAt(nil, 0), created.sync()) })
+	}
+}
+
+// separateMissingSegments gives each segment whose header is among the repaired frames its own file again. Without a
+// manifest entry, a missing file has no name, so Repair writes its frames to the previous one. They stay there after a failure.
+func (s *Store) separateMissingSegments(repaired Chunk) {
+	for _, header := range slices.Backward(s.ListHeaders(repaired)) {
+		lacksFile := func(v view) bool { return v.lacksFile(header) }
+		if v, err := s.closeSegment(header.name.start, lacksFile); err == nil && lacksFile(v) {
+			_ = s.rewriteSegment(context.Background(), iosched.Apply, v, header.name)
 		}
 	}
 }
@@ -61,9 +85,14 @@ func (s *Store) closeSegment(position Position, mustClose func(view) bool) (view
 
 // rewriteSegment verifies the frames from name.start to the end of v, and durably moves them to the segment called name.
 func (s *Store) rewriteSegment(ctx context.Context, class iosched.Class, v view, name segmentName) error {
+	return s.replaceFile(v, name, func(copied *file) error { return v.copyFrames(ctx, class, name, copied) })
+}
+
+// replaceFile makes the file that fill writes and syncs the segment called name, in place of the end of v.
+func (s *Store) replaceFile(v view, name segmentName, fill func(*file) error) error {
 	// After a crash, the copy is removed like any spare file.
 	copied := &file{cache: &s.directory.files, path: s.directory.spares.allocatePath(), writeback: &writebackResult{}}
-	err := v.copyFrames(ctx, class, name, copied)
+	err := fill(copied)
 	copied.close()
 	if err == nil {
 		err = s.installCopy(v, name, copied.path)
