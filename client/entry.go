@@ -31,6 +31,9 @@ const (
 	maxIdleReviews = 6
 	// One in standbyRenewalOdds reviews replaces the standby, so that a new or returned node gets its share.
 	standbyRenewalOdds = 16
+	// Nodes serve up to maxDirectPublishers directly at less cost than through entry nodes. Among so few, the rate from
+	// which a client connects directly is lower by directRateDivisor.
+	maxDirectPublishers, directRateDivisor = 600, 20
 	// earlyReviewCount appends cause a review at once, because a fast publisher could overload its entry node.
 	earlyReviewCount = DefaultDirectRate * int64(maxReviewInterval/time.Second)
 )
@@ -362,7 +365,7 @@ func (e *entrySet) adjustSessions() (needsReview bool) {
 	e.isReviewScheduled = false
 	appendCount := e.appendCount.Swap(0)
 	elapsed := max(e.client.getTime()-e.reviewTime, minReviewInterval)
-	e.fillsBatches.Store(float64(appendCount) >= e.client.config.directRate*elapsed.Seconds())
+	e.fillsBatches.Store(float64(appendCount) >= e.computeDirectRate()*elapsed.Seconds())
 	e.idleReviewCount++
 	if appendCount > 0 {
 		e.idleReviewCount = 0
@@ -391,6 +394,14 @@ func (e *entrySet) adjustSessions() (needsReview bool) {
 		}
 	}
 	return e.idleReviewCount < maxIdleReviews
+}
+
+// computeDirectRate requires e.mutex. A client with direct sessions keeps its entry nodes, so the estimates still count it.
+func (e *entrySet) computeDirectRate() float64 {
+	if slices.ContainsFunc(e.sessions, func(s *session) bool { return s.publisherCount.Load() > maxDirectPublishers }) {
+		return e.client.config.directRate
+	}
+	return e.client.config.directRate / directRateDivisor
 }
 
 // isUnbalanced reports whether the node of primary has far more clients, as those have that are given to New.

@@ -77,7 +77,8 @@ func WithBatchInterval(interval time.Duration) Option {
 }
 
 // WithDirectRate sets the appends per second from which the client connects to the leaders in a cluster with many
-// clients. Below it, and after any failure, an entry node forwards its appends. The default is 200. A lower rate saves
+// clients. Below it, and after any failure, an entry node forwards its appends. The default is 200, and a twentieth
+// of it applies among up to about 600 publishers. A lower rate saves
 // that hop, and costs each node a connection to the client; journal/entry-nodes.md has the measurements.
 func WithDirectRate(appendsPerSecond float64) Option {
 	return func(c *config) { c.directRate = appendsPerSecond }

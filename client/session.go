@@ -58,6 +58,8 @@ type session struct {
 	hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
+	// publisherCount is the latest estimate of an entry node.
+	publisherCount atomic.Int64
 	// isDialed means that the node's host has accepted the connection.
 	isDialed atomic.Bool
 	// isSilent means that nothing has arrived for as long as makes a probe late.
@@ -222,6 +224,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.nextLogID.Store(response.NextLogId)
 	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
 	s.adjustOverloadInterval(response.IsOverloaded && response.IsEntry)
+	s.publisherCount.Store(int64(response.PublisherCount))
 	s.streamCount = int(response.StreamCount)
 	if len(response.StandbyAddresses) > 0 {
 		s.standbyAddresses = response.StandbyAddresses

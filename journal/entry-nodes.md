@@ -59,7 +59,15 @@ sending 125 MiB/s into a link of 40 MiB/s. A token now gets a third of the memor
 ## The cost
 
 On six nodes, forwarding fills batches. On 60 nodes at 100,000 appends/s, an entry node has 28 appends a second for each leader, so an append costs nearly four messages between client and leader instead of two.
-That is computed, not measured. `WithDirectRate` makes publishers connect to the leaders in the background, and keeps the entry node for starts and faults.
+`WithDirectRate` makes publishers connect to the leaders in the background, and keeps the entry node for starts and faults. On 60 two-core machines at edac4cba, one run each:
+
+| | ffa0747 | Entry nodes | Direct beside an entry node |
+|---|---|---|---|
+| 3,000 publishers at 100,000/s: missed | 89% | 2.7% | 16% |
+| 300 publishers at 40,000/s: median and p99 in ms | 5, 25 | 20, 81 | |
+
+So a few hundred publishers must not stay on the entry path. An entry node now estimates their number from its own share, and up to 600 connect directly from 10 appends/s on. That was not measured on
+those machines. They still start through an entry node, because a node cannot tell the first of 3,000 from the first of 300. At 100,000/s, 300 publishers missed 3,800 appends while they changed paths.
 
 ## Appends without a number
 
@@ -113,7 +121,7 @@ Five recreations and three forced recoveries under load stored no copy and no re
 
 ## Left
 
-- A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, so it has no reserve, and a cold start at twice the rate misses.
+- A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, and usually misses in its first second. Closing a client's other connections once one has answered (cec24802) showed no gain: 22, 601 and 1,424 misses, against 591, 1,016 and 421, with up to 3% of steal.
 - The rate within a p99 of 50 ms is a quarter of that with 12 publishers. Each append still has a read and a write of its own at its entry node, which were a third of a node's profile. Every second step has a high p99; the garbage collector is the suspect.
 - Twelve publishers reached one step less than with ffa0747, in one run. The cause was not examined.
 - After an overload, the latency needs more than 4 s to recover.

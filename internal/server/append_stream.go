@@ -118,6 +118,10 @@ func (s *logService) AppendStream(
 		isForwarded:    forward.IsForwarded(stream.Context()),
 	}
 	defer call.discardResults()
+	if call.isEntry {
+		s.entryStreamCount.Add(1)
+		defer s.entryStreamCount.Add(-1)
+	}
 	call.connection.FollowsRedirects.Store(true)
 	s.heartbeats.addStream(call)
 	defer s.heartbeats.removeStream(call)

@@ -94,6 +94,8 @@ func (a *appendStream) getsNotices() bool { return a.isVersioned && !a.isEntry }
 func (a *appendStream) setEntryFields(response *weirv1.AppendStreamResponse, now time.Duration) {
 	state := a.service.cluster.Catalog()
 	response.IsEntry = true
+	// An active publisher has two entry streams.
+	response.PublisherCount = uint32(a.service.entryStreamCount.Load()*int64(state.CountStayingNodes())+1) / 2
 	response.NextLogId = uint64(state.NextLogID)
 	response.StreamCount = uint32(a.service.heartbeats.streamCount.Load())
 	if localNode := a.service.localNode(); localNode != nil {

@@ -41,18 +41,19 @@ type logService struct {
 	maxTunnels     int64
 	tunnelListener *tunnelListener
 
-	clock           nodeClock
-	cpu             *cpusched.Scheduler
-	forwarder       *forward.Forwarder
-	entries         *entry.Forwarder
-	responses       *responseBudget
-	pacer           batchPacer
-	heartbeats      heartbeatSweeper
-	unaryCallCount  atomic.Int64
-	tailStreamCount atomic.Int64
-	outcomes        *outcomes.Window
-	tunnelCount     atomic.Int64
-	notices         *LeaderNotices
+	clock            nodeClock
+	cpu              *cpusched.Scheduler
+	forwarder        *forward.Forwarder
+	entries          *entry.Forwarder
+	responses        *responseBudget
+	pacer            batchPacer
+	heartbeats       heartbeatSweeper
+	unaryCallCount   atomic.Int64
+	entryStreamCount atomic.Int64
+	tailStreamCount  atomic.Int64
+	outcomes         *outcomes.Window
+	tunnelCount      atomic.Int64
+	notices          *LeaderNotices
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
 	// decodedElements has a unit acquired for each record and header that those streams have decoded.

@@ -129,13 +129,7 @@ func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t 
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
 		setThreadCount(c, 1)
 		c.CreateLogs(3, "payments")
-		for _, node := range c.Nodes {
-			ctx := metadata.AppendToOutgoingContext(t.Context(), weirv1.StreamVersionHeader, "2")
-			for range 200 {
-				_, err := node.Logs.AppendStream(ctx)
-				require.NoError(t, err)
-			}
-		}
+		addIdleStreams(t, c)
 		publishers := startPublishers(t, c)
 		c.Network.SetInterface("publisher", network.Conditions{}, network.Conditions{IsHolding: true})
 		time.AfterFunc(900*time.Millisecond, c.Network.Heal)
@@ -159,5 +153,34 @@ func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t 
 		c.WaitUntilHealthy()
 		c.FindLeader("payments").Kill()
 		publishers.offerLoad(idleRate)
+	})
+}
+
+// addIdleStreams gives each node of one thread many clients.
+func addIdleStreams(t *testing.T, c *Cluster) {
+	for _, node := range c.Nodes {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), weirv1.StreamVersionHeader, "2")
+		for range 200 {
+			_, err := node.Logs.AppendStream(ctx)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestDirectPublishersKeepTheirConnectionsToNodesWithManyClients(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		setThreadCount(c, 1)
+		c.CreateLogs(3, "payments")
+		publishers := startPublishers(t, c)
+		addIdleStreams(t, c)
+		time.Sleep(100 * time.Millisecond)
+		for _, publisher := range publishers.clients {
+			_, err := publisher.Append(t.Context(), "payments", client.Record{})
+			require.NoError(t, err)
+		}
+		c.Network.SetInterface("publisher", network.Conditions{}, network.Conditions{IsHolding: true})
+		time.AfterFunc(900*time.Millisecond, c.Network.Heal)
+		publishers.offerLoad(idleRate)
+		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
 	})
 }

@@ -783,6 +783,8 @@ type AppendStreamResponse struct {
 	StreamCount uint32 `protobuf:"varint,13,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	// With is_entry: the routes of the logs that appends have named.
 	Routes []*Route `protobuf:"bytes,14,rep,name=routes,proto3" json:"routes,omitempty"`
+	// With is_entry: an estimate of the clients in the cluster that have an entry node, from this node's share of them.
+	PublisherCount uint32 `protobuf:"varint,16,opt,name=publisher_count,json=publisherCount,proto3" json:"publisher_count,omitempty"`
 	// With is_entry: the logs that the node knows have lower IDs, and later ones do not.
 	NextLogId     uint64 `protobuf:"varint,15,opt,name=next_log_id,json=nextLogId,proto3" json:"next_log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -915,6 +917,13 @@ func (x *AppendStreamResponse) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetPublisherCount() uint32 {
+	if x != nil {
+		return x.PublisherCount
+	}
+	return 0
 }
 
 func (x *AppendStreamResponse) GetNextLogId() uint64 {
@@ -2560,7 +2569,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"token_hash\x18\f \x01(\tR\ttokenHash\x12 \n" +
 	"\flog_id_limit\x18\r \x01(\x04R\n" +
 	"logIdLimitB\x12\n" +
-	"\x10_expected_offset\"\xca\x04\n" +
+	"\x10_expected_offset\"\xf3\x04\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2578,7 +2587,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\bis_entry\x18\v \x01(\bR\aisEntry\x12+\n" +
 	"\x11standby_addresses\x18\f \x03(\tR\x10standbyAddresses\x12!\n" +
 	"\fstream_count\x18\r \x01(\rR\vstreamCount\x12&\n" +
-	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12\x1e\n" +
+	"\x06routes\x18\x0e \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12'\n" +
+	"\x0fpublisher_count\x18\x10 \x01(\rR\x0epublisherCount\x12\x1e\n" +
 	"\vnext_log_id\x18\x0f \x01(\x04R\tnextLogId\"\xb1\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +

@@ -668,6 +668,13 @@ func (m *AppendStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PublisherCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublisherCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.NextLogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextLogId))
 		i--
@@ -2465,6 +2472,9 @@ func (m *AppendStreamResponse) SizeVT() (n int) {
 	}
 	if m.NextLogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextLogId))
+	}
+	if m.PublisherCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublisherCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5112,6 +5122,25 @@ func (m *AppendStreamResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublisherCount", wireType)
+			}
+			m.PublisherCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublisherCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10814,6 +10843,25 @@ func (m *AppendStreamResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) er
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextLogId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublisherCount", wireType)
+			}
+			m.PublisherCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublisherCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -171,3 +171,27 @@ func TestOccasionalReaderKeepsItsConnection(t *testing.T) {
 		require.EqualValues(t, 2, meter.connectionCount.Load(), "the entry node and the leader")
 	})
 }
+
+func TestModeratePublisherConnectsDirectlyOnlyAmongFew(t *testing.T) {
+	for otherCount, expectedCount := range map[int]int{300: 2 + 3, 900: 2} {
+		t.Run(fmt.Sprint("otherCount=", otherCount), func(t *testing.T) {
+			virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+				for index := range 2 * otherCount {
+					stream, err := c.Nodes[index%len(c.Nodes)].Logs.AppendStream(withEntryHeader(t.Context()))
+					require.NoError(t, err)
+					_, err = stream.Recv()
+					require.NoError(t, err)
+				}
+				var meter trafficMeter
+				publisher := loadgen.StreamAppender{Client: c.NewClient(publisherHost, meter.newDialer(c))}
+				waitForResult := c.StartLoad(loadgen.Config{
+					NewAppender: func() (loadgen.Appender, error) { return publisher, nil }, StartsCold: true,
+					Logs: 12, RecordBytes: 16, Verify: true, Rate: 50, Duration: 12 * time.Second,
+				})
+				time.Sleep(11 * time.Second)
+				require.EqualValues(t, expectedCount, meter.openCount.Load())
+				require.Zero(t, waitForResult().CountMissed())
+			})
+		})
+	}
+}
