@@ -84,3 +84,5 @@ With 3,000 publishers at 40,000/s, one zone was killed for 15 s: 163 of 1,200,00
 - **The entry path costs 1,600 more packets per node and second**, as predicted. For 300 publishers, which direct connections serve well, that was a regression: the p50 rose from 5 to 20 ms. Steal rises with the packets.
 - **The last machines have more work.** At 100,000/s the median node led 1,270 appends/s and the 90th percentile 3,780, against 1,600 and 1,950 in the earlier run with 300 publishers. Nodes were rated
   degraded for their network 170 times in the six runs, and each time handed their logs to others.
+
+**The third question.** Two changes answer that run: clients stay direct among up to about 600 publishers, and an entry node no longer reads a forwarded send time as a late append. Do they remove the regression and the hand-overs?
