@@ -4,6 +4,7 @@ package seeded
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -127,6 +128,10 @@ func (s *scenario) finishUpgrade() {
 	}
 	s.allowUpgrade()
 	s.WaitUntil("the stores are converted", func(context.Context) error {
+		// In a short run, all frames may still be in buffers.
+		if len(s.upgrade.files.listMaskedLogs()) == 0 {
+			return errors.New("the checker has seen no masked file")
+		}
 		for _, node := range s.members {
 			for _, file := range listSegmentFiles(node.Disk) {
 				if file.salt == 0 {
@@ -137,7 +142,6 @@ func (s *scenario) finishUpgrade() {
 		return nil
 	})
 	require.NoError(s.t, s.upgrade.files.getViolations(), "a file precedes its format")
-	require.NotEmpty(s.t, s.upgrade.files.listMaskedLogs(), "the checker has seen no masked file")
 	s.t.Logf("convertedStoreCount=%d", s.upgrade.files.countConvertedStores())
 	s.restoreHealth()
 }
