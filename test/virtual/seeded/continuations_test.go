@@ -37,11 +37,18 @@ func (s *scenario) checkContinuations(log *logState, period endedPeriod) {
 		}
 		// A recovery also keeps its survivor's uncommitted records, at offsets that the lost majority may have used.
 		skipped := log.appends[period.IDs[index-1]]
-		if period.change != nil && skipped.Offset != period.GetOffset(index-1) && skipped.StartTime < period.Period.StartTime {
-			// That majority has acknowledged a retry of such a record at another offset. This is the bug uncommitted-offsets too.
+		if log.isRetriedUncommittedRecord(skipped, period.GetOffset(index-1), period.change) {
+			s.t.Logf("known bug uncommitted-offsets: the consumer has skipped append=%+v", *skipped)
 			continue
 		}
 		require.NotEqual(s.t, history.Acknowledged, skipped.Outcome, "the consumer has skipped append=%+v after append=%+v",
 			*skipped, *log.appends[step.previousID])
 	}
+}
+
+// isRetriedUncommittedRecord reports whether change has kept operation at offset among its survivor's uncommitted records,
+// while the lost majority has acknowledged a retry at another offset.
+func (log *logState) isRetriedUncommittedRecord(operation *history.Append, offset uint64, change *forcedChange) bool {
+	return change != nil && operation.Outcome == history.Acknowledged && operation.Offset != offset &&
+		offset >= change.keptOffset && operation.StartTime < change.recoveryTime
 }

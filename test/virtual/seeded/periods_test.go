@@ -17,6 +17,8 @@ import (
 type forcedChange struct {
 	// keptOffset is the end of the records that must be in the log itself.
 	keptOffset uint64
+	// recoveryTime is when the request of forceRecovery has returned, or 0 for another change.
+	recoveryTime time.Duration
 	// The operator may have erased every copy of the records from erasedOffset on that were sent before erasureTime.
 	erasedOffset uint64
 	erasureTime  time.Duration

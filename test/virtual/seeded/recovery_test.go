@@ -25,7 +25,7 @@ func (s *scenario) forceRecovery() {
 	s.sleepBetween(time.Second, 2*time.Second)
 	s.requestRecovery(minority[0], catalogLogName)
 	response := s.requestRecovery(minority[0], log.name)
-	recovery := &forcedChange{keptOffset: response.GetNextOffset(), trimmedOffset: log.maxFirstOffset}
+	recovery := &forcedChange{keptOffset: response.GetNextOffset(), recoveryTime: s.getTime(), trimmedOffset: log.maxFirstOffset}
 	// A former majority serves until it meets the recovered log, so no promise holds while it may be running.
 	hasSingleHistory := isMajorityStopped && response.GetRecovered()
 	if hasSingleHistory {
