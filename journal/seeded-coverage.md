@@ -53,6 +53,8 @@ No seed started at cluster version 3, so none converted a store. A stopped node 
   written its index or restarted. Only the frames are compared. An index cannot be verified against a peer's checksum.
 - The check of continuations failed 2 of 150 seeds with `uncommitted-offsets`. It excused a survivor's uncommitted record only if that was never acknowledged,
   but the former majority can acknowledge its retry at another offset.
+- One seed found the status `unavailable` for a log that took appends. A hand-over on disks with fsyncs of 60 ms outlasts the status's second survey, 50 ms after its
+  first. The status now repeats that survey for up to 500 ms, but only for logs whose majority answers without a leader.
 
 ## Unconverted segments
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
@@ -32,7 +31,7 @@ func TestStatusIsNotUnavailableDuringAHandoverOnSlowDisks(t *testing.T) {
 			healthValues = append(healthValues, status.Logs[0].Health)
 		}
 		require.NoError(t, <-transferErr)
-		t.Log(healthValues)
-		knownbug.ExpectFailure(t, "handover-status", func(t require.TestingT) { require.NotContains(t, healthValues, "unavailable") })
+		require.NotEmpty(t, healthValues)
+		require.NotContains(t, healthValues, "unavailable")
 	})
 }

@@ -104,6 +104,15 @@ func (v *logView) isAvailable() bool {
 	}) >= v.getQuorumSize()
 }
 
+// isElecting reports whether the log has no leader, although a majority of its voters answers and waits for nothing.
+func (v *logView) isElecting() bool {
+	isVoter := func(status *weirv1.ReplicaStatus) bool {
+		return status.State != stateUnreachable && status.Role != string(replica.RoleLearner)
+	}
+	return v.leader == nil && !v.log.Deleting && !v.isDiverged() && v.findWait().cause == "" &&
+		v.countReplicas(isVoter) > len(v.log.Voters)/2
+}
+
 // findStallCause returns why a log that has a leader with a majority cannot commit appends, or "".
 func (v *logView) findStallCause() string {
 	// A quorum that needs a recovering replica cannot commit, even if the leader reports no cause.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -26,6 +27,8 @@ const (
 
 	maxLogsPerProblem = 10
 	maxRecoveries     = 100
+	// maxElectionWait bounds how long the status waits for a leader that a majority can elect.
+	maxElectionWait = 500 * time.Millisecond
 )
 
 // GetStatus asks every node for its state and names what is wrong.
@@ -61,14 +64,22 @@ func (s *Service) GetStatus(ctx context.Context,
 }
 
 // confirmLeaders asks again for the logs without an agreed leader, or that seem unable to commit. Nodes answer at
-// different instants, so a leadership transfer of a millisecond, or a whole move, can fall between two answers.
+// different instants, so a leadership transfer of a millisecond, or a whole move, can fall between two answers. On slow disks
+// a transfer lasts several fsyncs, so it keeps asking for the logs that are electing a leader.
 func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 	doubtful := slices.DeleteFunc(slices.Clone(surveyed.state.AllLogs()), func(log *catalog.Log) bool {
 		return surveyed.hasAgreedLeader(log) && surveyed.viewLog(log).canCommit()
 	})
-	if len(doubtful) == 0 || !timer.Wait(ctx, pollInterval) {
-		return
+	deadline := time.Now().Add(maxElectionWait)
+	for len(doubtful) > 0 && time.Now().Before(deadline) && timer.Wait(ctx, pollInterval) {
+		s.surveyLogsAgain(ctx, surveyed, doubtful)
+		doubtful = slices.DeleteFunc(doubtful, func(log *catalog.Log) bool {
+			return surveyed.deletedLogs[log.ID] || !surveyed.viewLog(log).isElecting()
+		})
 	}
+}
+
+func (s *Service) surveyLogsAgain(ctx context.Context, surveyed *survey, doubtful []*catalog.Log) {
 	logsByNode := map[ids.NodeID][]uint64{}
 	latest := s.cluster.Catalog()
 	for _, log := range doubtful {

@@ -105,6 +105,13 @@ func (s *scenario) prepareVersion3() {
 	}
 	if plan.random.IntN(2) == 0 {
 		s.changeRetention()
+		for _, log := range s.logs {
+			if log.mayTrim() {
+				s.fillSegment(log)
+			}
+		}
+		// In some seeds, retention then removes a whole segment of frame version 1.
+		time.Sleep(drawDuration(plan.random, 0, 3*retentionAge))
 	}
 }
 
