@@ -49,6 +49,8 @@ No seed started at cluster version 3, so none converted a store. A stopped node 
 | No offset is acknowledged twice | A recovered log uses offsets again |
 
 - The first version of the file checks looked in the wrong directory, and passed. A run now fails if its checker has seen no masked file.
+- A mutation that writes the manifest only once retention has removed an unmasked file passed 20 seeds, so the runs seldom or never get that far at
+  cluster version 3. The present one writes it at any sync.
 - Sealed indexes seemed to be equal too. They differed in 4 of 19 seeds, in three of them by one seek position: a block begins wherever a node has
   written its index or restarted. Only the frames are compared. An index cannot be verified against a peer's checksum.
 - The check of continuations failed 2 of 150 seeds with `uncommitted-offsets`. It excused a survivor's uncommitted record only if that was never acknowledged,

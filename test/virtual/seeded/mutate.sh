@@ -87,7 +87,8 @@ check_mutation 'upgrade entry precedes the cluster version' core/replica/setting
 check_mutation 'conversion precedes the checkpoint' storage/engine/convert.go \
 	'!durable.Sequencer.IsUpgraded()' 'durable.Sequencer == nil' heal $first_upgrade_seed
 check_mutation 'unmasked store gets a manifest' storage/store/manifest_file.go \
-	'current.salt != noSalt && current.end' 'current.end' heal $first_upgrade_seed
+	'return s.firstOffset > s.recordedFirstOffset &&' 'return s.manifestEnd.Byte == 0 || s.firstOffset > s.recordedFirstOffset &&' \
+	heal $first_upgrade_seed
 check_mutation 'no store is converted' storage/engine/convert.go 'v == nil || !v.isUpgraded' 'true' heal $first_upgrade_seed
 check_mutation 'segment ends at a local size' storage/store/write.go \
 	'next.isVersion1() && !active.hasKeptBytes() &&' \

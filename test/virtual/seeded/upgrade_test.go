@@ -110,7 +110,7 @@ func (s *scenario) prepareVersion3() {
 				s.fillSegment(log)
 			}
 		}
-		// In some seeds, retention then removes a whole segment of frame version 1.
+		// Retention then trims frames of version 1, and in some seeds a checkpoint follows.
 		time.Sleep(drawDuration(plan.random, 0, 3*retentionAge))
 	}
 }
