@@ -120,6 +120,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Checking client histories](fault-checker.md)
 - [Long fault runs and the membership targets](fault-runs.md)
 - [Tests that failed only under load](test-scheduling.md)
+- [The bug scripts of v0.3.0 on the new formats](regression-scripts.md)
 
 ## Reviews
 

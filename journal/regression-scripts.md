@@ -1,0 +1,39 @@
+# The bug scripts of v0.3.0 on the new formats
+
+82 scripts of the last independent test reproduce its bugs on real nodes. They are not in this repository. 77 held at ffa0747. Since then the stored format, settings,
+offsets, the catalog, the Go client and admission have changed, so all ran again, twice, on an overloaded machine.
+
+| Commit | Hold | Of the 77, these failed |
+|---|---|---|
+| 2ae23986 | 77 | storage-4 |
+| cc467ea3 | 77 | storage-4 |
+
+storage-4 holds since 925199a6, in three of three runs; see below. Six other scripts that damage segments were repeated with that change, and held.
+kafka-log-8 now holds: Sarama [gets an error](offset-reuse.md) instead of skipping records. The known issues journal-4, kafka-log-6 and kafka-groups-3 fail as before.
+So does operator-11, which omits the documented `weir log recover`. In the first run, storage-6 and storage-7 had to be repeated after `mkfs.btrfs` was installed.
+
+## Replaced scripts
+
+Two scripts assume dense offsets, and fail for that reason. Each copy holds, and reports its bug on v0.2.0. No script needed a change for file names or frames.
+
+| Script | Change |
+|---|---|
+| operator-1 | It used the first offset after a recovery as an index of the list of records. It now compares the whole list with the 100 earlier and the 100 later records. |
+| kafka-groups-10 | It waited for offset 99 of a recreated log, and now waits for that log's last offset. Besides 60 it commits the log's first offset plus 60, because the gap alone refuses 60, which would hide a commit to the wrong log. |
+
+## The regression: a slower repair
+
+storage-4 deletes all segment files of a replica with 4 GiB, and allows 100 s for their repair. No answer was wrong, but two of four runs exceeded that time.
+
+A store without segment files has no manifest, so the range opens as one segment. A long repair [writes in reverse order](store-damage.md), and so met each header last.
+It then copied that segment to its own file. The forward pass now collects the headers, and each file is created before its frames are written.
+Keeping the manifest was rejected: only a file's name confirms that its entries are not those of a truncated history.
+
+Each row is one pair of simultaneous runs.
+
+| | Repair | ffa0747 | CPU time of the node | ffa0747 |
+|---|---|---|---|---|
+| With the copy | 97 s | 73 s | 72 s | 33 s |
+| Without | 83 s | 76 s | 49 s | 30 s |
+
+The remaining difference was not profiled. Test: `TestRepairOfALostStoreWritesToTheFinalFilesAndResumesAfterACrash`.
