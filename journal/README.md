@@ -117,6 +117,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 - [The simulator](simulator.md)
 - [Whole clusters in virtual time](whole-cluster-tests.md)
+- [Progress, restores and retention in the seeded runs](seeded-coverage.md)
 - [Checking client histories](fault-checker.md)
 - [Long fault runs and the membership targets](fault-runs.md)
 - [Tests that failed only under load](test-scheduling.md)
@@ -253,7 +254,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-16: logs with live idempotency keys resume late after a power loss (open)](bug-journal-16-start-with-keys.md)
 - [journal-17: logs with a majority stalled for 9.1 s during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
 - [journal-18: balancing has no cluster-wide limit](bug-journal-18-moves-at-once.md)
-- [journal-19: publishers that restart together miss their deadlines](bug-journal-19-publishers-restart.md)
+- [journal-19: publishers that restart together miss their deadlines (partly open)](bug-journal-19-publishers-restart.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
@@ -407,12 +408,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
 - [unknown-producer: an idempotent librdkafka producer stops after a failover](bug-unknown-producer-librdkafka.md)
-- [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set`](bug-unlisted-cursor-group-deletion.md)
+- [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (partly open)](bug-unlisted-cursor-group-deletion.md)
 - [unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery](bug-unrecorded-recovery-and-shrink.md)
 - [unseen-leader: the status called a log unavailable that took appends](bug-unseen-leader-false-unavailable.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
 - [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
-- [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log](bug-upgrades-3-chown-after-v0.1.0.md)
+- [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (partly open)](bug-upgrades-3-chown-after-v0.1.0.md)
 - [upgrades-4: a concurrent deletion fails `weir verify` and `weir status`](bug-upgrades-4-concurrent-deletion.md)
 - [upgrades-5: `weir node decommission` succeeded while the node had a log's only copy](bug-upgrades-5-early-decommissioning.md)
 - [upgrades-6: a restored node archives an intact log whose replica has left and returned](bug-upgrades-6-needless-archive.md)

@@ -46,7 +46,7 @@ records nor obeys a forced operation: [journal-8](bug-journal-8-cluster-version-
 | A node waits until every member runs the new program | Rejected: one lost node would block the upgrade, and a single restored directory could not open. |
 | Refuse the start beside an older member, refuse older peers, and let the catalog's leader commit the rise at once | Chosen. The rise stays an ordinary delta, and needs only a majority. |
 
-The check at the start is a courtesy, since a silent member may be old. It keeps the directory unchanged for an operator who tries a rolling
+The check at the start is not a safety measure, since a silent member may be old. It keeps the directory unchanged for an operator who tries a rolling
 upgrade. Safety comes from the peer handshake. A hello has no room for a new field, so protocol version 2 is version 1 under a number that older
 programs refuse. The first idea was that a node switches for good once it sees that number. But a node with an outdated catalog of version 2
 would then have cut the nodes of v0.3.0 off from every upgraded one. So a node answers in the version that it is offered, and remembers per peer

@@ -292,3 +292,7 @@ Apache Kafka 4.1 ran on the same machines with 10 franz-go producers, `acks=all`
 | No flush | | 31 | 322 | 719 | 4% missed |
 | A flush per write | 52 | 551 | | | |
 
+
+## 3,000 publishers at 28a9996
+
+Before [entry nodes](entry-nodes.md), six two-core machines with 200 logs took 4,000 appends/s from 3,000 publishers for 15 s, in one run. One append missed, the p50 was 6 ms and the p99 88 ms.

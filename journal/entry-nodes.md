@@ -47,8 +47,8 @@ In virtual time, 400 publishers make these writes beyond one per append, in the 
 A held result without a leader's address tells the client to try its standby. At first that also happened while a log had no leader at all, so a power loss made every publisher
 open a second connection. A node that reaches all replicas now names itself.
 
-The node decides who needs an entry node, so that a small cluster keeps the shorter path. It first counted only its append streams. The first publishers of a storm were then told to
-connect directly, and those connections queued behind the storm: 400 publishers opened 504, and the direct ones were the last to be answered. Connections that await their handshake now count.
+The node decides who needs an entry node, so that a small cluster keeps the shorter path. It first counted only its append streams. The first publishers of a simultaneous start were then told to
+connect directly, and those connections queued behind the others' handshakes: 400 publishers opened 504, and the direct ones were the last to be answered. Connections that await their handshake now count.
 
 A new client used to connect to all its servers. It now tries one, which costs 0.9 s if that one is frozen: a queue of handshakes looks the same from outside. A delay of 1.9 s halved the misses of a
 restart on an overloaded machine (109 and 134, against 259 and 515), but a frozen server would then cost a deadline. Four times the CPU share for handshakes changed nothing.

@@ -1,6 +1,6 @@
 # Replicas that vote without their history: the rules and their model
 
-A replica counts today only once it has the whole log, so a lost machine's logs have no spare for hours. The next design lets a
+In v0.4.0, a replica counts only once it has the whole log, so a lost machine's logs have no spare for hours. The next design lets a
 replica install a *tail* (a checkpoint and the entries after it), vote, and fetch the older records afterwards. Raft's argument then
 covers only the log's *indexes*: a quorum can agree on an index whose records none of its members has. These rules close that gap. They
 were modelled before any code relied on them, and before the stored format was settled.
@@ -28,7 +28,7 @@ shortest counterexample.
 | A released replica ID never becomes a member again. Its node returns under a new ID | C is released while it is down, is added again, fetches X, then replays the old release and deletes X |
 
 The line about terms was missing from the first version, and only the search with two elections found it: a report of stored ranges must travel in a Raft response, not in
-a node's status. The last line is stricter than H3 as it was written. It matters because a returning node is meant to take its place back: that is
+a node's status. The last line is stricter than H3 as it was written. It matters because a returning node is meant to rejoin the voters: that is
 safe for a listed holder, whose listing the joint entry cancels, and not for a released one.
 
 `TestLoanEndsOnlyAfterAFetch` runs the history that prompted H1: C is down and L is lent; B pauses, and X commits on A and L; C returns;

@@ -1,8 +1,8 @@
 # A status that is true
 
-A trial of the status page and four scripts found eight false statements. They have three causes.
+Tests of the status page and of `weir status` found eight false statements. They have three causes.
 
-## Counts from the wrong place
+## Counts from the wrong source
 
 The append rate came from the Go clients' reports, sent once a second. A window of 5 s held 4, 5 or 6 of them, so a steady 500/s read as 400 in 4% of the
 readings. `weir append` exits before its first report, so five such processes a second read as 0.
