@@ -16,7 +16,8 @@
 //   - admission.go: which appends a leader proposes, delays or refuses.
 //   - apply.go: when entries are applied, checkpointed, evicted and compacted.
 //   - leadership.go: when a slow leader hands over, and how voters are replaced.
-//   - maintenance.go: when a leader proposes trims and key expiry.
+//   - maintenance.go: when a leader proposes trims, seals and key expiry.
+//   - settings.go: when a leader proposes its settings and the upgrade entry.
 //   - credit.go: how much a follower accepts.
 //   - recovery.go: snapshot requests and installation.
 //   - throttle.go: the optional limit on writers during a long transfer.

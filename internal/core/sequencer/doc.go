@@ -1,5 +1,5 @@
 // Package sequencer decides what each committed entry means: it assigns offsets, drops duplicates,
-// checks conditions, and executes cursor and retention commands. It also owns the entry payload format.
+// checks conditions, and executes the commands for cursors, settings, seals and retention. It also owns the entry payload format.
 //
 // The package is pure and deterministic. Replicas that feed it the same entries get the same results, so
 // every limit that affects a result is a constant or comes from an entry, and every timeout is measured in log time.

@@ -64,7 +64,7 @@ const (
 	Wait Policy = iota
 	// Refuse is for a caller that refuses the work after Work.MaxWait, at little cost.
 	Refuse
-	// RefuseOldest is Refuse that serves the newest work first, for clients that give up after an unknown time.
+	// RefuseOldest is Refuse that serves the newest work first, for clients with an unknown timeout.
 	RefuseOldest
 	// Defer is for work whose refusal is not cheap. After Work.MaxWait it gets only a minor share of the time, so that
 	// the rest goes to work that can still succeed.

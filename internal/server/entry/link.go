@@ -306,7 +306,7 @@ func (l *link) handleResult(source origin, result *weirv1.AppendResult) {
 	}
 }
 
-// handleTick detects a silent node, and gives up on the appends whose logs have another leader.
+// handleTick detects a silent node, and abandons the appends whose logs have another leader.
 func (l *link) handleTick() {
 	f := l.forwarder
 	if len(l.origins) == 0 {

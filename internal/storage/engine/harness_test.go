@@ -107,7 +107,7 @@ func (h *history) addSeal(t testing.TB) {
 }
 
 // addAppends adds appends of which half have an idempotency key, and some of those a conflicting one. The upgrade entry and
-// the seals take the place of appends.
+// the seals replace appends.
 func (h *history) addAppends(t testing.TB, count, valueBytes int) {
 	for range count {
 		if h.needsUpgrade {

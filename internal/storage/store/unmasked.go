@@ -55,7 +55,7 @@ func (s *segment) checkFirstFrame(first frame) error {
 }
 
 // isFirstRunLinked reports whether the hash chain from the zero Position reaches a position of an index or one of ends. The
-// first of those is the end of the segment, or zero if only the end of the file can take its place.
+// first of those is the end of the segment, or zero if only the end of the file can serve as one.
 func (s *Store) isFirstRunLinked(ends ...Position) (isLinked bool, err error) {
 	first, fileEnd, err := s.openSegmentFile(segmentName{})
 	defer first.close()

@@ -39,7 +39,7 @@ func startPublishers(c *virtual.Cluster, meter *trafficMeter, restartTime time.D
 	})
 }
 
-// The bounds are the same for both sizes of the cluster, and hold for the publishers that begin after it is crowded.
+// The bounds are the same for both sizes of the cluster, and hold for the publishers that begin after it has many clients.
 func TestLossOfAZoneCostsBoundedWorkAndNoDeadline(t *testing.T) {
 	for name, fail := range map[string]func(*virtual.Cluster, []*virtual.Node){
 		"killed": func(_ *virtual.Cluster, zone []*virtual.Node) {

@@ -29,7 +29,7 @@ func (r *metadataReservation) release() {
 }
 
 // fetchCursorsWithMetadata reads cursors. If their metadata exceeds reservation, it waits for a larger one and reads
-// them again. It returns an error of the group, after which clients repeat the request; they give up after one of a
+// them again. It returns an error of the group, after which clients repeat the request; they fail after one of a
 // partition.
 func (s *Service) fetchCursorsWithMetadata(
 	ctx context.Context, name string, cursors []*partitionCursor, reservation *metadataReservation,
