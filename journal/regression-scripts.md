@@ -1,6 +1,6 @@
 # The bug scripts of v0.3.0 on the new formats
 
-82 scripts of the last independent test reproduce its bugs on real nodes. They are not in this repository. 77 held at ffa0747. Since then the stored format, settings,
+82 scripts reproduce the bugs that were found before v0.3.0, on real nodes. They are not in this repository. 77 held at ffa0747. Since then the stored format, settings,
 offsets, the catalog, the Go client and admission have changed, so all ran again, twice, on an overloaded machine.
 
 | Commit | Hold | Of the 77, these failed |

@@ -1017,7 +1017,8 @@ type ReadRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The first offset to return. If neither from nor from_time_unix_nanos is set, the read starts at the
 	// oldest record that retention has kept. The end of the log returns no records, and a higher offset fails with
-	// OFFSET_OUT_OF_RANGE.
+	// OFFSET_OUT_OF_RANGE, as does that of a record which a forced recovery has lost. An offset of a deleted log of this
+	// name fails with NOT_FOUND. 0 is the start of every log.
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// The maximum number of records. 0 selects the default of 1,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
