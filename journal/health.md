@@ -145,6 +145,19 @@ The second rested on the thought that one slow path does not tell which end is s
 risks blaming the node for a publisher's own link. So a stream's delay counts only for as long as that stream was timely before, up to 2 s. A distant
 publisher or a bulk upload never counts. A steady publisher whose own link fails, and that writes to few nodes, can still cost those their leaders once.
 
+A queue on the way *to* the publisher counted too. A send time rests on a reading of the node's clock, which is replaced after 10 s even by one that
+has waited behind a download. The next append then looked 16 s old, and that one sample outlasted the classifier's onset. The leader moved and
+later returned, and each move discarded the reader's responses: `TestReaderKeepsItsPathIfAllAreEquallySlow` failed 6 of 80 runs at a46e4163. At ffa0747 it
+failed 0 of 110, although 30 traced runs had 18 such samples; why they did less harm there was not examined.
+
+| Option | Result |
+|---|---|
+| Keep the least delayed reading for longer | Not built. If the node's clock has stood still, late requests would look new for that long. |
+| Subtract the step from later delays | Not built. The stream would keep its credit, and the next step may be invisible. |
+| **A delay that begins with a send time before the previous one is no evidence** | 0 of 200 runs fail |
+
+A step that is shorter than the time between two appends stays invisible, so a publisher with about one append a second can still cause one verdict.
+
 ## Equal starvation
 
 `one-log-slow` had elections when all nodes shared two overloaded cores. Beside 4 to 16 busy loops, a node's monitor ran on time for seconds, and then the

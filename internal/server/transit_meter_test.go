@@ -8,22 +8,31 @@ import (
 )
 
 func TestLatenessIsEvidenceOnlyAfterATimelyPeriod(t *testing.T) {
+	const shortDelay, longDelay = time.Millisecond, 100 * time.Millisecond
 	var meter transitMeter
-	now := time.Hour
+	sendTime, now := time.Hour, time.Hour
+	// A stream keeps its order, so a higher delay begins with a gap between two arrivals.
+	receiveAppend := func(delay, queueDelay time.Duration) (isEvidence bool) {
+		sendTime += 10 * time.Millisecond
+		now = max(now, sendTime+delay)
+		return meter.recordArrival(now, now-sendTime, queueDelay)
+	}
 	receiveFor := func(duration, delay time.Duration) (isEvidence bool) {
-		const interval = 10 * time.Millisecond
-		for range duration / interval {
-			now += interval
-			isEvidence = meter.recordArrival(now, delay, 0)
+		for endTime := sendTime + duration; sendTime < endTime; {
+			isEvidence = receiveAppend(delay, 0)
 		}
 		return isEvidence
 	}
-	receiveFor(100*time.Millisecond, time.Millisecond)
-	require.False(t, receiveFor(200*time.Millisecond, time.Second), "a publisher that fills its link at once")
-	require.True(t, receiveFor(time.Minute, time.Millisecond))
-	require.True(t, receiveFor(1500*time.Millisecond, time.Second), "a new delay")
-	require.False(t, receiveFor(time.Second, time.Second), "a delay that has outlasted a verdict")
-	require.True(t, receiveFor(time.Minute, time.Millisecond))
-	require.False(t, meter.recordArrival(now, time.Second, time.Second/2), "a wait behind other clients")
+	receiveFor(100*time.Millisecond, shortDelay)
+	require.False(t, receiveFor(200*time.Millisecond, longDelay), "a publisher that fills its link at once")
+	require.True(t, receiveFor(time.Minute, shortDelay))
+	require.True(t, receiveFor(1500*time.Millisecond, longDelay), "a new delay")
+	require.False(t, receiveFor(time.Second, longDelay), "a delay that has outlasted a verdict")
+	require.True(t, receiveFor(time.Minute, shortDelay))
+	require.False(t, receiveAppend(time.Second, time.Second/2), "a wait behind other clients")
 	require.False(t, receiveFor(200*time.Millisecond, time.Second), "the backlog of that wait")
+	require.True(t, receiveFor(time.Minute, shortDelay))
+	sendTime -= longDelay
+	require.False(t, receiveAppend(longDelay, 0), "a delayed reading of the node's clock")
+	require.False(t, receiveFor(200*time.Millisecond, longDelay), "the later send times from that reading")
 }

@@ -2,15 +2,19 @@ package publishers
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 // Forwarding moves an append's send time to the leader's clock, which here is a minute behind that of the entry node.
@@ -60,5 +64,33 @@ func TestForwardedAppendIsNoEvidenceOfASlowEntryNode(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, status.Status.RoundTripMs)
 		require.Less(t, status.Status.RoundTripMs, float64(health.ClientDelayMargin.Milliseconds()))
+	})
+}
+
+// Responses that wait on the publisher's link delay its readings of the node's clock, and so make its appends look old.
+func TestDelayedResponsesAreNoEvidenceOfASlowLeader(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		const log = "payments"
+		c.CreateLogs(3, log)
+		c.WaitUntilHealthy()
+		leader := c.FindLeader(log)
+		publisher := c.NewClient(publisherHost)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		appendFor := func(duration time.Duration) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				calls.Go(func() {
+					_, err := publisher.Append(t.Context(), log, client.Record{})
+					assert.NoError(t, err)
+				})
+				status, err := leader.Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
+				require.NoError(t, err)
+				require.Less(t, status.Status.RoundTripMs, float64(health.ClientDelayMargin.Milliseconds()))
+			}
+		}
+		appendFor(3 * time.Second)
+		c.Network.SetInterface(publisherHost, network.Conditions{}, network.Conditions{Delay: 300 * time.Millisecond})
+		appendFor(15 * time.Second)
+		require.Same(t, leader, c.FindLeader(log))
 	})
 }
