@@ -86,3 +86,27 @@ With 3,000 publishers at 40,000/s, one zone was killed for 15 s: 163 of 1,200,00
   degraded for their network 170 times in the six runs, and each time handed their logs to others.
 
 **The third question.** Two changes answer that run: clients stay direct among up to about 600 publishers, and an entry node no longer reads a forwarded send time as a late append. Do they remove the regression and the hand-overs?
+
+## With both changes, commit 3843d9bf
+
+Other machines again, with a floor of 5.9 and 15.7 ms. The first and last columns were read back, with nothing lost.
+
+| Publishers; appends/s | 300; 40,000 | 300; 100,000 | 3,000; 100,000 | 3,000; 40,000, a zone killed for 15 s |
+|---|---|---|---|---|
+| Path | Direct | Direct | Entry | Entry |
+| Missed in the warm-up; afterwards | 0; 0 | 581; 1,210 | 884; **27** of 3,000,000 | 0; **1** of 1,200,000 |
+| p50; p99 in ms | 9.6; 60 | 27; 336 | 175; 737 | 61; 460 |
+| Busy machine time per append; the limit, in µs | 1,910; 870 | 870; 650 | 860; 650 | |
+| Arrival to commit, p50 | 4.6, 8.4, 13 | 13, 32, 41 | 50, 68, 86 | |
+| The same, p99 | 24, 53, 83 | 61, 126, 421 | 128, 235, 298 | |
+| The node's user time; system calls; the tunnel, in % | 13; 12; 13 | 16; 13; 16 | 18; 12; 17 | |
+| Idle during a disk request; for messages; stolen, in % | 7; 24; 5 | 3; 13; 12 | 1; 10; 17 | |
+| Packets; group commits per node and second | 3,290; 700 | 4,820; 400 | 6,420; 110 | |
+| Hand-overs per node; appends led per second | 3; 618, 745, 2,196 | 3; 1,553, 1,837, 5,443 | 3; 1,589, 1,866, 5,468 | |
+
+The false verdicts are gone (3 instead of 170), the leaders stay balanced, and the misses of 3,000 publishers fell from 2.7% to 0.001%. The p99 is still 15 times the target of 50 ms. The machines are full: a tenth of their time is
+idle, and a sixth is stolen. An append still costs 3.9 packets, which are the next cost to remove.
+
+With 300 publishers, latency is twice that of ffa0747, and some appends miss at 100,000/s. The machines differ, and these had more steal.
+
+**The fourth question.** Is that the machines, the nodes or the client? Twelve nodes with the same load and connections per node answer it, if the builds alternate on them.
