@@ -3,6 +3,7 @@ module github.com/saltmarsh/weir
 go 1.26.4
 
 require (
+	github.com/FastFilter/xorfilter v0.5.1
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/dustin/go-humanize v1.1.0
 	github.com/greatroar/blobloom v0.8.1

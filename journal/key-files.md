@@ -1,7 +1,7 @@
 # The layout of key files
 
-This is a design, made together with the frame format of cluster version 4 so that the format need not change for it. Nothing here is
-built or measured yet; the figures are calculated.
+Package `storage/keyindex` has the files, and is measured below. Nothing calls it yet, so "Who decides" and "What the wiring must do" are
+still a design. It was made together with the frame format of cluster version 4, so that the format need not change for it.
 
 A window of 24 hours is 173 million idempotency keys on a node: 8.3 GB in the sequencer's table, and 25 to 40 s of stalled appends after a
 restart. A live key also blocks the trim of its record. The sequencer must stay in memory and deterministic, so it cannot read a disk.
@@ -23,27 +23,154 @@ when a majority of the voters reports a durable key file up to there (H1). A sna
 
 ## The file
 
-A key file covers the offsets between two segment ends, and is a pure function of the stream. Its name has the log, the history's nonce and that
-range, so any replica or the object store can supply it. Replicas may merge differently: coverage is checked by ranges, not by names.
+A key file covers a range of offsets, and has the newest key of each hash in it. Its name has the history's nonce, the range and a local
+number, in a directory of the log. Replicas may merge differently, so ranges may overlap: a lookup takes the fewest files that cover the log.
 
 | Part | Content |
 |---|---|
-| Blocks of 4 KiB | Up to 113 entries of 36 bytes, sorted by key hash: hash 16, payload hash 8, offset 8, creation time 4. This is the frame's annotation as it is. A count, and a checksum seeded with the file's name and the block's number |
-| Block index | The first 4 hash bytes of each block: 0.04 bytes per key, so a lookup is one read |
-| Filter | A binary fuse filter of the hashes: 9 bits per key for 0.4% false positives |
-| Footer | Version, log, nonce, offset range, first and last creation time, key count, and the checksums of the index and the filter |
+| Partitions, in hash order | Up to 1,024 blocks, their index and their filter |
+| Block of 4 KiB | Up to 113 keys of 36 bytes, sorted by hash. A key is the frame's annotation as it is |
+| Block index | The first hash of each block |
+| Filter | A binary fuse filter with 16-bit fingerprints, from `github.com/FastFilter/xorfilter` |
+| Footer | The partitions' first hashes, offsets and sizes; log, nonce, range, the key with the highest offset, and the version |
 
-| Per node | 24 hours | 7 days |
-|---|---|---|
-| Disk | 6.3 GB | 44 GB |
-| Filters of all replicas; of the leaders only | 195; 65 MB | 1.4 GB; 450 MB |
-
-A seal writes one file. Four neighbours of a size class merge, up to an eighth of the window, so that expiry deletes whole files and
-overshoots by an eighth at most. A log then has 8 large files and up to 3 in each smaller class, about 14 on average: a new key costs a read in 5% of appends with
-8-bit filters, and in 0.02% with 16-bit ones at twice the memory. That choice, and whether followers keep filters, are to be measured.
+Each part has a checksum whose seed covers the version, the log, the nonce, the range and the part's file offset. A new file is read back with
+direct I/O and checked key by key before it gets its name, whether it was written, merged or imported.
 
 A filter only ever sends a lookup to the disk. The answer compares all 128 bits of the hash, and then the payload's: among the 400 million keys of the busiest log's day,
 two collide with a probability of 2e-22, and even then a different payload gets a conflict and is not dropped.
+
+### What changed from the first design
+
+| First design | Now | Why |
+|---|---|---|
+| One filter per file | One per partition | Building a fuse filter needs all its keys, and 39 bytes for each: 2 GB for an eighth of the busiest log's day. A writer now holds 4.5 MB, and the filter has 19.0 bits per key instead of 18.1 |
+| 4 hash bytes per block in the index | All 16 | A client can choose keys with one prefix, which would span many blocks. It costs 0.14 bytes per key instead of 0.04 |
+| First and last creation time in the footer | The last key | A key from before the upgrade has an expiry instead, which only the sequencer can judge |
+| The name is a function of the range | It also has a number | A lookup that holds a damaged file's index must not read the blocks of its replacement |
+| Four neighbours of a class merge, up to an eighth of the window | See [Merging](#merging) | It left 31 files, or 6,000, and not the 14 that were calculated |
+
+## Measurements
+
+`go test ./internal/storage/keyindex -run '^$' -bench . -keys 200000000`, on two cores of an AMD EPYC with ext4 on a virtual disk. Other
+jobs kept the machine's load between 30 and 85, and CPU steal was below 0.1% during the run with 200 million keys. So the counts are exact and
+the times are pessimistic. A range is that of three runs. The keys are uniform, as hashes are, and in 15 files of equal size.
+
+| | 20 million keys | 200 million |
+|---|---|---|
+| Open, which reads no file | 95 to 106 µs, 11 KB | 98 to 107 µs, 11 KB |
+| Heap with filters and indexes, per key | 2.55 bytes | 2.55 bytes |
+| Loading them from the disk | 0.2 to 0.3 s, and 0.8 s in an earlier run | 1.1 to 1.9 s |
+| A new key, by `ProveAbsent` | 2.3 to 2.6 µs | 4.0 to 4.1 µs |
+| A new key, by `Lookup` in batches of 64 | 3.4 µs (one run) | 11.6 µs |
+| A repeated key: one read, from the page cache; from the disk | | 17 to 21 µs; 129 to 252 µs |
+| Writing, per key, with the verification | 214 to 267 ns of CPU, 286 to 355 ns in all | |
+| Merging four files, per key | 344 to 355 ns of CPU, 514 to 555 ns in all | |
+
+A key takes 38.8 bytes on disk, and 41 in a file of 1,000 keys. The smallest file has 4 KiB. For a node, that gives:
+
+| | 24 hours, 173 million keys | 7 days |
+|---|---|---|
+| Disk, without and with the eighth that awaits expiry | 6.7; 7.6 GB | 47; 53 GB |
+| Filters and indexes of all replicas; of the leaders only | 441; 147 MB | 3.1; 1.0 GB |
+| Indexes alone, of all replicas | 24 MB | 171 MB |
+
+The memory also grows by that eighth. A merge needs room for a second copy of one log's eighth.
+
+`ProveAbsent` is bound by cache misses, three in each filter. Finding all filters first and then probing them lets the misses overlap: 1.5, 2.0
+and 2.0 µs against 2.3, 4.1 and 4.0 in alternating runs. `Lookup` still goes file by file, because it gets only the keys that a filter has admitted.
+
+### What stays in memory
+
+| Resident | Bytes per key | Reads per new key | Time per new key, from the disk |
+|---|---|---|---|
+| Nothing | 0 | 30 | 4.1 to 5.0 ms |
+| Indexes | 0.14 | 15 | 2.2 ms |
+| Indexes and filters | 2.55 | 0.0001 to 0.0004 | 4 µs |
+
+So a leader needs its filters: without them one goroutine checks 450 keys a second. Followers need none. A new leader of a log with 20 million
+keys reads 50 MB, and answers exactly, though slowly, in the meantime. If the budget is short, indexes and then the filters of short ranges go
+first, because each saves one read whatever its size. A whole failover, and a slow disk, can be measured only after the wiring.
+
+### The filter
+
+One filter for each 115,712 keys, and 16 million keys in all, so that a query misses the cache.
+
+| Filter | Bits per key | False positives | New keys that read, with 15 files | Build | Query |
+|---|---|---|---|---|---|
+| **Binary fuse, 16 bits** | 19.0 | 0.0016% | 0.02% | 70 to 99 ns | 143 to 165 ns |
+| Binary fuse, 8 bits | 9.5 | 0.39% | 5.7% | 48 to 89 ns | 79 to 152 ns |
+| blobloom, as in the store | 12 | 0.44% | 6.4% | 10 to 12 ns | 87 to 116 ns |
+| blobloom | 19 | 0.040% | 0.6% | 14 to 18 ns | 89 to 129 ns |
+| blobloom | 32 | 0.007% | 0.1% | 27 to 30 ns | 105 to 134 ns |
+
+The fourth column is calculated from the third. Above 1%, the disk's latency would be the p99 of appends, which rules out the two small filters. At
+equal memory, the fuse filter has 25 times fewer false positives than blobloom, which is faster to build and needs no partitions. The library
+trusts the sizes that it loads, so the package checks them. Its construction can fail for chosen keys; such a partition gets no filter. A stored file
+in `testdata` detects a version of the library that hashes differently.
+
+### Merging
+
+The first rule was wrong twice. Files stop growing once four of them exceed an eighth of the window, which leaves up to 32 of them. And if
+seals differ in size, four neighbours rarely share a class. Now time is divided into periods of an eighth of the window, and the files of a
+period that has ended become one. In the current period a file counts to the highest class among itself and the later files, as in Lucene's
+`LogMergePolicy`, and four of a class merge. `TestMergePolicyBoundsFilesRewritesAndExpiry` simulates it:
+
+| Seals per window | Keys per seal | First rule: mean and most files; writes per key | Now |
+|---|---|---|---|
+| 24 | Equal | 24, 24; 1.0 | 9.7, 10; 2.0 |
+| 400 | Equal | 28, 31; 3.0 | 12, 16; 3.9 |
+| 6,400 | Equal | 31, 37; 5.0 | 15, 22; 5.9 |
+| 400 | 1 to 65,536 | 377, 388; 1.0 | 12, 18; 3.6 |
+| 6,400 | 1 to 65,536 | 6,067, 6,097; 1.0 | 15, 26; 5.5 |
+
+So a key of the busiest log costs about 230 bytes of writes and 2 µs of CPU in its life. At 2,000 keys a second that is 0.5 MB/s.
+
+### Pebble's sstable package
+
+A trial with v2.1.7, 4 million keys, no compression, a Bloom filter of 19 bits and no block cache:
+
+| | sstable | Key file |
+|---|---|---|
+| Bytes per key | 41.9 | 38.8 |
+| CPU per key written | 625 to 683 ns | 214 to 267 ns, with the verification |
+| The writer's heap | 4 bytes per key, for the filter | 4.5 MB |
+| A hit from the page cache | 3 reads, 12 to 14 µs, with the file kept open | 1 read, 17 to 21 µs, with 15 filters and opening the file |
+| A block written to another block's place | **103 keys reported absent**, with no error; `ValidateBlockChecksums` passes | An error |
+| Modules linked | 28 | 1 |
+
+The misdirected block decides it: its checksums do not cover a block's position, so a payment would be stored twice. A block cache would remove two of its three reads.
+
+## Tests
+
+A seeded model compares a set with a map under seals, merges, expiry, imports from a peer that merges differently, budgets, restarts, power
+losses, bit flips, bad sectors, and truncated or missing files. 300 seeds gave no wrong answer; 8 of them ended before any file had expired, and
+so failed the run's check of its own workload. Other tests cut the power before each operation, and fail each one. The tests detected all of 26 faults
+that were put into the code by hand.
+
+- Failing each operation found that `vfs.CreateDirectory`, if it is repeated after a failure, does not sync a parent that the first call
+  created. A power loss then took all files. A set therefore creates only its own directory.
+- Damage is known only in memory. After a restart, the small files that repair a large one look redundant. So no file is removed before the
+  files that cover it have been read in full.
+
+## What the wiring must do
+
+1. Create the parent directory durably, and open one `Set` per log with the node's scheduler and one `MemoryBudget`, which is a share of the memory limit.
+   Footers are outside it, with 32 bytes per partition. When a replica goes, call `SetResidency(NothingResident)` and remove its directory.
+2. After a seal, sort the segment's keys with `CompareKeys` and call `WriteFile`. A range without keys needs a file too, unless `keyFloor` passes
+   it; do that for logs without keys. Then call `Compact` with class `Maintenance` until it is done, on few logs at a time, and only outside the disk reserve.
+   That class has a minimum share of 1% of the WAL's bytes, less than the merges of small keyed records need: watch the number of files.
+3. Report `SyncCoveredEnd(keyFloor)` for the majority that raises `recentFloor`. After a restart it trusts names, so the scrub must call `Verify`,
+   and the report must be able to fall.
+4. On the leader, set `FiltersResident` and call `LoadResidentSections`, before a planned transfer if possible. Call `ProveAbsent` on the event loop, and
+   `Lookup` in batches off it, both for `keyFloor` to `recentFloor`. Their `searchedEnd` is the entry's X. The sequencer judges a match's expiry. No error means "none":
+   after `ErrNotCovered`, fetch the range or hand over (H6). One damaged block takes its whole file out of use.
+5. Propose `FindKeyFloor` as `keyFloor`. Its `isExpired` is not the negation of `IsKeyLive`, which is also false for a key beyond the applied end. Call
+   `RemoveExpiredFiles` only with a checkpointed floor.
+6. Fill a gap from a peer's `ListRanges`, `ExportFile` and `ImportFile`. An interrupted import starts again, and the largest file has 2 GB.
+7. A forced recovery changes the nonce, and the new set ignores the old files. Their keys below the recovered end must be written again under the new
+   nonce, for which the package exports no scan yet. Nor can it rebuild a file from the undamaged blocks of two copies.
+8. Add `formatVersion` to `docs/formats.md`, and the layout to `docs/storage-format.md`.
 
 ## Options that lost
 
