@@ -34,6 +34,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Apply scheduling and checkpoints](checkpoints.md)
 - [Pacing checkpoint fsyncs](checkpoint-pacing.md)
 - [Time to restart](restart-time.md)
+- [The object store's interface and envelope](object-store.md)
 
 ## Flow control, overload and memory
 

@@ -1,0 +1,16 @@
+// Package objectstore stores immutable objects in S3, a compatible server or a directory. Package envelope defines
+// their content, and package storetest has the conformance suite. journal/object-store.md gives the reasons.
+//
+// # Errors
+//
+// An operation fails with one of four definite answers (ErrNotFound, ErrConflict, ErrInvalidRange, ErrInvalidArgument)
+// or with ErrUnknown. After ErrUnknown the object may or may not exist, and a Put or Delete may still take effect.
+// ErrUnknown therefore never permits a deletion, and a deleted name must never be used again.
+//
+// # Call order
+//
+// ParseLocation, Open, then CreateIdentity (once per cluster) or CheckIdentity, then Probe. Open sends no request. A
+// Store is safe for concurrent use.
+//
+// Both implementations keep an object at objects/NAME below their location, so a copy of one is a valid other.
+package objectstore
