@@ -13,14 +13,14 @@ definite answer or `ErrUnknown`.
 |---|---|---|
 | Stat | A GET of the first byte. Only the code `NoSuchKey` means absent | HEAD: its 404 has no body, so a missing bucket or a load balancer without a route looks like a missing object |
 | The cause of `ErrUnknown` | Only six listed causes match `errors.Is` | Wrapping it: a lost response then matches `io.EOF`, which a reader takes for the end of its data |
-| Retries | Our own loop: 5 attempts, each limited to 10 s plus 1 s per MiB | The SDK's, which end before the response body is read and do not repeat a 409 |
+| Retries | One loop in the client: 5 attempts, each limited to 10 s plus 1 s per MiB | The SDK's, which end before the response body is read and do not repeat a 409 |
 | A 412 | Read the object and compare all bytes | The ETag, which is no MD5 under SSE-KMS; a hash in the metadata, which says nothing about the stored bytes |
 | Upload | One PUT of at most 5 GiB, from a source that can be read again | Multipart: at least three requests, and abandoned parts that no listing of objects shows |
 | Damage on the way up | `Content-MD5` | The SDK's CRC32, which SeaweedFS 4.18 does not check |
 | Redirects | Errors | Following them: `net/http` turns a PUT into a GET, and a login page then acknowledges the upload |
 | Names | Components of `0-9a-z_` | `.` and `-` sort before `/`, where SeaweedFS lists in the wrong order. Capitals collide on some file systems |
 | Listing | A directory and an opaque token | Any prefix and any start key: see below |
-| Creation in a directory | Write, sync, hard link, sync every ancestor | A rename replaces an object. A lock file blocks everybody while one process is paused |
+| Creation in a directory | Write, sync, hard link, sync every ancestor | A rename replaces an object. A lock file blocks every process while one is paused |
 
 Objects lie at `objects/NAME` below the prefix or directory. So an empty mount point is `ErrNoStore` and not an empty store, and one store cannot
 lie inside another's listing. A process that finds a file already there syncs its ancestors too, because its creator may have died before that.
