@@ -50,7 +50,7 @@ func FindCall(ctx context.Context) *Call {
 // read last, and it ends with that stream. On any other, the caller calls End.
 func (c *Connection) BeginCall(ctx context.Context) (context.Context, *Call) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	call := &Call{connection: c, cancel: cancel, queueDelay: time.Duration(c.cpu.undrainedWait.Load())}
+	call := &Call{connection: c, cancel: cancel, queueDelay: c.QueueDelay()}
 	c.ChargeCall()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -137,8 +137,7 @@ func (call *Call) TakeMessage(sizeBytes int) (takenBytes int) {
 	return takenBytes
 }
 
-// QueueDelay returns how long the call's connection has waited for the CPU since its socket was last empty. That can exceed
-// the call's own wait, but a call states no send time, and may also have waited in its client. call may be nil.
+// QueueDelay returns the least time for which the call's headers have waited for the CPU. call may be nil.
 func (call *Call) QueueDelay() time.Duration {
 	if call == nil {
 		return 0

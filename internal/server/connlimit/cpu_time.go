@@ -31,6 +31,8 @@ const (
 	maxTimelyWait = 500 * time.Millisecond
 	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
 	maxReadStreak = 8
+	// readsPerAppend extends that streak after an append, because the next one would wait in the socket behind the reads.
+	readsPerAppend = 1000
 	// A QueueDelay from LongQueueDelay means that the node is short of CPU time.
 	LongQueueDelay = 20 * time.Millisecond
 )
@@ -54,8 +56,6 @@ type cpuAccount struct {
 	readStreak atomic.Int64
 	// queueDelay is the result of QueueDelay.
 	queueDelay atomic.Int64
-	// undrainedWait sums the waits since the socket was last empty. It is the Call.QueueDelay of a new call.
-	undrainedWait atomic.Int64
 
 	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
 	backlogWait time.Duration
@@ -72,7 +72,7 @@ func (l *Listener) chargeAccept() {
 // RecordAppend notes that the client has sent appends. c may be nil.
 func (c *Connection) RecordAppend() {
 	if c != nil {
-		c.cpu.readStreak.Store(0)
+		c.cpu.readStreak.Store(-readsPerAppend)
 	}
 }
 
@@ -122,7 +122,6 @@ func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
 	wait = c.limiter.CPU.Acquire(work)
 	c.cpu.isWaiting.Store(false)
 	c.cpu.backlogWait += wait
-	c.cpu.undrainedWait.Add(int64(wait))
 	return wait
 }
 
@@ -154,11 +153,7 @@ func (c *Connection) chargeRead(sizeBytes int) {
 }
 
 // beginRead precedes each read of the socket. hasBacklog means that it will take bytes that were there at the last one.
-// wasDrained means that the last one emptied the socket.
-func (c *Connection) beginRead(hasBacklog, wasDrained bool) {
-	if wasDrained {
-		c.cpu.undrainedWait.Store(0)
-	}
+func (c *Connection) beginRead(hasBacklog bool) {
 	if !hasBacklog {
 		c.cpu.backlogWait = 0
 	}
@@ -168,10 +163,7 @@ func (c *Connection) beginRead(hasBacklog, wasDrained bool) {
 }
 
 // forgetWaits is for bytes that have arrived after all earlier waits.
-func (c *Connection) forgetWaits() {
-	c.cpu.backlogWait = 0
-	c.cpu.undrainedWait.Store(0)
-}
+func (c *Connection) forgetWaits() { c.cpu.backlogWait = 0 }
 
 // readThenWait is for a socket whose readiness only a read can tell.
 func (c *Connection) readThenWait(buffer []byte) (int, error) {

@@ -83,7 +83,7 @@ func (r *socketReader) waitForData() error {
 // waitThenRead leaves the data in the socket while it waits for the CPU, so that the wait needs no buffer and the read
 // takes what has arrived meanwhile.
 func (r *socketReader) waitThenRead() error {
-	r.connection.beginRead(r.backlogBytes > 0, r.isDrained)
+	r.connection.beginRead(r.backlogBytes > 0)
 	for {
 		if err := r.socket.Read(r.onReadable); err != nil {
 			return err
