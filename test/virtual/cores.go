@@ -22,7 +22,7 @@ func (c *modelledCore) CountIdle() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Now().Before(c.idleTime) {
-		return 0
+		return -cpusched.MaxRunQueue
 	}
 	c.idleTime = time.Now().Add(cpusched.Quantum)
 	return 1

@@ -29,19 +29,21 @@ func (c Class) String() string { return [classCount]string{"append", "read", "co
 // weights divide the granted time among the classes that compete for it.
 var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 4}
 
-// Quantum is the work that an idle core is granted at a time. It bounds the wait of all other goroutines.
+// Quantum is the work that an idle core is granted at a time.
 const Quantum = 800 * time.Microsecond
+
+// MaxRunQueue is the number of runnable goroutines per core at which the grants have fallen from Quantum to 0. Replication
+// fills a core at a moderate load, with small batches, so work that waited for an idle core would starve. At 128, an overload
+// caused elections.
+const MaxRunQueue = 32
 
 const (
 	weightSum = 20
-	// pollInterval is the time between two checks for an idle core while work waits. It is below Quantum, because costs are
+	// pollInterval is the time between two checks of the run queue while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
-	// guaranteedDivisor is the inverse of the share of the cores that is granted while all are in use.
+	// guaranteedDivisor is the inverse of the share of the cores that is granted at a run queue of MaxRunQueue.
 	guaranteedDivisor = 4
-	// Grants for reads are shorter by readDivisor until appendMemory after the latest work of the class Append. Each step of an
-	// append can wait behind one, on every replica.
-	readDivisor, appendMemory = 3, 20 * time.Millisecond
 	// refusalCost replaces the cost of work that is refused.
 	refusalCost = 10 * time.Microsecond
 )
@@ -92,8 +94,6 @@ type Scheduler struct {
 	classes [classCount]classQueue
 	// accrualTime is when the classes last got their guaranteed share.
 	accrualTime time.Duration
-	// appendEndTime is appendMemory after the latest work of the class Append.
-	appendEndTime time.Duration
 	// isPolling is true while pollUntilEmpty runs, which it does whenever work waits.
 	isPolling bool
 }
@@ -115,11 +115,8 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	now := time.Since(s.startTime)
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
-	if work.Class == Append {
-		s.appendEndTime = now + appendMemory
-	}
 	if class.credit <= 0 && !s.isPolling {
-		class.credit += s.limitGrant(now, work.Class, s.measureIdleTime(now))
+		class.credit += s.measureSpareTime(now)
 	}
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
@@ -136,27 +133,20 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	return <-queued.granted
 }
 
-// limitGrant returns how much of idleTime becomes credit of class. It requires s.mutex.
-func (s *Scheduler) limitGrant(now time.Duration, class Class, idleTime time.Duration) time.Duration {
-	if class == Read && now < s.appendEndTime {
-		return idleTime / readDivisor
-	}
-	return idleTime
-}
-
-// measureIdleTime returns the time that the idle cores may be granted, and adds the guaranteed share to the credits. A
+// measureSpareTime returns the time that the run queue permits to grant, and adds the guaranteed share to the credits. A
 // class saves up at most one Quantum per core of that. It requires s.mutex.
-func (s *Scheduler) measureIdleTime(now time.Duration) time.Duration {
-	coreCount, idleCount := time.Duration(s.cores.CountAll()), time.Duration(s.cores.CountIdle())
+func (s *Scheduler) measureSpareTime(now time.Duration) time.Duration {
+	coreCount := time.Duration(s.cores.CountAll())
+	freeSlotCount := time.Duration(s.cores.CountIdle()) + MaxRunQueue*coreCount
 	share := min(max(now-s.accrualTime, 0), time.Second) * coreCount / guaranteedDivisor
 	// The share falls as goroutines queue up, so that a cost above its estimate cannot make that queue grow.
-	share = share * coreCount / (coreCount + max(-idleCount, 0))
+	share = share * coreCount / (coreCount + max(-freeSlotCount, 0))
 	s.accrualTime = max(now, s.accrualTime)
 	for index := range s.classes {
 		class := &s.classes[index]
 		class.credit = max(class.credit, min(class.credit+share*weights[index]/weightSum, Quantum*coreCount))
 	}
-	return Quantum * max(idleCount, 0)
+	return Quantum * max(freeSlotCount, 0) / (MaxRunQueue + 1)
 }
 
 func (s *Scheduler) pollUntilEmpty() {
@@ -165,12 +155,12 @@ func (s *Scheduler) pollUntilEmpty() {
 	}
 }
 
-// grantWork divides the time of the idle cores among the classes that wait.
+// grantWork divides the spare time among the classes that wait.
 func (s *Scheduler) grantWork() (hasWaiters bool) {
 	now := time.Since(s.startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	idleTime := s.measureIdleTime(now)
+	spareTime := s.measureSpareTime(now)
 	for {
 		var waitingWeight time.Duration
 		for index := range s.classes {
@@ -181,15 +171,15 @@ func (s *Scheduler) grantWork() (hasWaiters bool) {
 			}
 		}
 		s.isPolling = waitingWeight > 0
-		if !s.isPolling || idleTime <= 0 {
+		if !s.isPolling || spareTime <= 0 {
 			return s.isPolling
 		}
 		// Small portions leave the time that one class does not need to the others.
 		const portion = Quantum / 4
-		idleTime -= portion
+		spareTime -= portion
 		for index := range s.classes {
 			if class := &s.classes[index]; class.waitingCount > 0 {
-				class.credit += s.limitGrant(now, Class(index), portion*weights[index]/waitingWeight)
+				class.credit += portion * weights[index] / waitingWeight
 			}
 		}
 	}

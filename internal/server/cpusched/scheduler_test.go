@@ -15,6 +15,9 @@ const testCost = 100 * time.Microsecond
 // fixedCores is one core with a constant result of CountIdle.
 type fixedCores int
 
+// saturatedCore is granted only the guaranteed share.
+const saturatedCore = fixedCores(-MaxRunQueue)
+
 func (fixedCores) CountAll() int    { return 1 }
 func (c fixedCores) CountIdle() int { return int(c) }
 
@@ -57,15 +60,26 @@ func TestIdleCoreIsGrantedWithoutAWait(t *testing.T) {
 	})
 }
 
+// Replication keeps a core in use, and a few goroutines runnable, at a fraction of the highest rate of appends.
+func TestReadsAndAppendsDoNotWaitWhileTheRunQueueIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(fixedCores(-8))
+		for range time.Second / testCost {
+			require.Zero(t, scheduler.Acquire(Work{Class: Append, Cost: testCost}))
+			require.Zero(t, scheduler.Acquire(Work{Class: Read, Cost: testCost}))
+		}
+	})
+}
+
 func TestGuaranteedShareFallsAsGoroutinesQueueUp(t *testing.T) {
 	appends := source{Work{Cost: testCost}, 100}
 	const expected = 1.0 / guaranteedDivisor * 12 / weightSum
-	require.InEpsilon(t, expected, measureGrants(t, fixedCores(0), appends)[0], 0.05)
-	require.InEpsilon(t, expected/10, measureGrants(t, fixedCores(-9), appends)[0], 0.05)
+	require.InEpsilon(t, expected, measureGrants(t, saturatedCore, appends)[0], 0.05)
+	require.InEpsilon(t, expected/10, measureGrants(t, saturatedCore-9, appends)[0], 0.05)
 }
 
 func TestTenantsGetEqualTimeWhateverTheirConnectionsAndCosts(t *testing.T) {
-	seconds := measureGrants(t, fixedCores(0),
+	seconds := measureGrants(t, saturatedCore,
 		source{Work{Tenant: "many", Cost: testCost}, 1000}, source{Work{Tenant: "few", Cost: testCost}, 4},
 		source{Work{Tenant: "costly", Cost: 8 * testCost}, 100})
 	require.InEpsilon(t, seconds[0], seconds[1], 0.05)
@@ -79,7 +93,7 @@ func (*contendedCore) CountAll() int { return 1 }
 
 func (c *contendedCore) CountIdle() int {
 	if now := time.Now().UnixNano(); c.checkTime.Swap(now) == now {
-		return 0
+		return -MaxRunQueue
 	}
 	return 1
 }
@@ -87,7 +101,7 @@ func (c *contendedCore) CountIdle() int {
 func TestClassesDivideIdleTimeByWeight(t *testing.T) {
 	appends, reads := source{Work{Class: Append, Cost: testCost}, 100}, source{Work{Class: Read, Cost: testCost}, 1000}
 	seconds := measureGrants(t, new(contendedCore), appends, reads)
-	require.InEpsilon(t, float64(readDivisor*weights[Append]/weights[Read]), seconds[0]/seconds[1], 0.1)
+	require.InEpsilon(t, float64(weights[Append]/weights[Read]), seconds[0]/seconds[1], 0.1)
 	require.Greater(t, measureGrants(t, new(contendedCore), reads)[0], 3.0, "reads alone get all idle time")
 }
 
@@ -97,7 +111,7 @@ func TestEachPolicyKeepsWorkTimelyUnderOverload(t *testing.T) {
 	const capacity = int64(time.Second / guaranteedDivisor * 12 / weightSum / testCost)
 	for policy, isTimely := range map[Policy]bool{Wait: false, Refuse: true, RefuseOldest: true, Defer: true} {
 		synctest.Test(t, func(t *testing.T) {
-			scheduler := New(fixedCores(0))
+			scheduler := New(saturatedCore)
 			var timelyCount, promptCount atomic.Int64
 			var goroutines sync.WaitGroup
 			for range workCount {
