@@ -50,6 +50,9 @@ func (r *route) findDirectSession() *session {
 	if r.leader == nil {
 		return nil
 	}
+	if shared := r.leader.findSharedSession(); shared != nil {
+		return shared
+	}
 	live := r.leader.session.Load()
 	if live == nil {
 		r.leader.connectOptionally()

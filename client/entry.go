@@ -148,9 +148,11 @@ func (e *entrySet) connectNodes() {
 
 // computeHedgeTime returns when the client stops waiting only for the connections under way. It requires e.mutex.
 func (e *entrySet) computeHedgeTime() time.Duration {
-	dialedCount := 0
+	// A dial can end at any time, so each flag is read once.
+	dialedCount, isLastDialed := 0, false
 	for _, pending := range e.connecting {
-		if pending.isDialed.Load() {
+		isLastDialed = pending.isDialed.Load()
+		if isLastDialed {
 			dialedCount++
 		}
 	}
@@ -159,7 +161,7 @@ func (e *entrySet) computeHedgeTime() time.Duration {
 		return 0
 	case dialedCount >= maxHandshakes:
 		return e.connectTime + connectTimeout
-	case !e.connecting[len(e.connecting)-1].isDialed.Load():
+	case !isLastDialed:
 		return e.connectTime + dialDelay
 	default:
 		return e.connectTime + hedgeDelay/time.Duration(dialedCount)
@@ -217,6 +219,7 @@ func (e *entrySet) addSession(added *session) {
 	case isEntry && added.lifetime.Err() == nil:
 		e.mode.Store(int32(modeEntry))
 		e.sessions = append(e.sessions, added)
+		added.node.adoptEntrySession(added)
 		if len(e.sessions) > maxEntrySessions {
 			// The excess is the older one that is not the primary.
 			e.sessions[1].retire()

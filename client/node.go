@@ -29,6 +29,8 @@ type node struct {
 	// session is set from a session's first heartbeat to its end. Appends are sent only on such a
 	// session, so a node that is dead or frozen cannot make their outcome unknown.
 	session atomic.Pointer[session]
+	// entrySession is the session of the entrySet with this node, if there is one.
+	entrySession atomic.Pointer[session]
 	// lastFailure ended the latest direct session that run opened.
 	lastFailure atomic.Pointer[weirv1.Error]
 	// alternatives has a *node key for each node that shares with this one a log that the client uses.
@@ -47,6 +49,32 @@ func (n *node) getSession() *session {
 		n.demand.notify()
 	}
 	return live
+}
+
+// findSharedSession returns the timely entry session that takes the place of a direct one, or nil. A second connection
+// would count against the node's limit.
+func (n *node) findSharedSession() *session {
+	entry := n.entrySession.Load()
+	if entry == nil || n.session.Load() != nil || entry.lifetime.Err() != nil || entry.isLate.Load() {
+		return nil
+	}
+	return entry
+}
+
+// adoptEntrySession makes entry take the place of the direct session.
+func (n *node) adoptEntrySession(entry *session) {
+	n.entrySession.Store(entry)
+	if direct := n.session.Swap(nil); direct != nil {
+		direct.retire()
+	}
+}
+
+// getLeaderSession is getSession, but prefers findSharedSession.
+func (n *node) getLeaderSession() *session {
+	if shared := n.findSharedSession(); shared != nil {
+		return shared
+	}
+	return n.getSession()
 }
 
 func (n *node) isLate() bool {
@@ -87,10 +115,14 @@ func (n *node) connectAlternatives() {
 	}
 }
 
-// run opens a direct session whenever one is demanded and there is none.
+// run opens a direct session whenever one is demanded, and there is neither one nor a shared one.
 func (n *node) run() {
 	for n.demand.wait(n.client.lifetime) {
 		if n.session.Load() != nil {
+			continue
+		}
+		if n.findSharedSession() != nil {
+			n.isRequired.Store(false)
 			continue
 		}
 		direct := newSession(n, nil)
@@ -120,6 +152,7 @@ func (n *node) runSession(s *session) *weirv1.Error {
 		n.lastFailure.Store(failure)
 	}
 	n.session.CompareAndSwap(s, nil)
+	n.entrySession.CompareAndSwap(s, nil)
 	isAbandoned := errors.Is(context.Cause(s.lifetime), errPathChanged)
 	if s.onConnect != nil && !isAbandoned && !s.hasNamedCluster.Load() && n.session.Load() == nil {
 		n.client.binding.recordUnreachable(n)

@@ -6,6 +6,7 @@ package client
 // slow link that all paths share, fails every trial, and the trials become rare. See journal/client-paths.md.
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -104,7 +105,8 @@ func (c *Client) findBestSession(excluded *node) (best *session) {
 	nodes := c.listNodes()
 	startIndex := rand.N(len(nodes))
 	for index := range nodes {
-		candidate := nodes[(startIndex+index)%len(nodes)].session.Load()
+		known := nodes[(startIndex+index)%len(nodes)]
+		candidate := cmp.Or(known.session.Load(), known.findSharedSession())
 		if candidate == nil || candidate.node == excluded {
 			continue
 		}
@@ -169,6 +171,10 @@ func (s *session) retire() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ended = true
+	if s.attempts.isEmpty() {
+		s.end(errPathChanged)
+		return
+	}
 	time.AfterFunc(config.appendTimeout, func() { s.end(errPathChanged) })
 }
 

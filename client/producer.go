@@ -339,9 +339,11 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	p.sentCount++
 	p.inFlightCount++
 	p.scheduleTimer(now+p.getStallTimeout(), now)
-	if p.target.session.isEntry.Load() && p.mayBypassEntry() && p.route.findDirectSession() != nil {
-		p.interrupted = true
-		p.resumeTime = now
+	if p.target.session.isEntry.Load() && p.mayBypassEntry() {
+		if direct := p.route.findDirectSession(); direct != nil && direct != p.target.session {
+			p.interrupted = true
+			p.resumeTime = now
+		}
 	}
 }
 

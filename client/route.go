@@ -69,7 +69,7 @@ func (r *route) selectTarget(
 		return target{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no route to log %q yet", r.log), 0
 	}
 	for range len(r.replicas) + 1 {
-		if live := r.leader.getSession(); live != nil {
+		if live := r.leader.getLeaderSession(); live != nil {
 			return target{session: live, logID: r.logID, recoveryGeneration: r.recoveryGeneration}, nil, 0
 		}
 		failure = r.leader.describeOutage()
@@ -92,7 +92,7 @@ func (r *route) recordFailure(carrier *session, leaderAddress string, failureCou
 	case len(r.replicas) == 0, errors.Is(context.Cause(carrier.lifetime), errPathChanged):
 	case leaderAddress != "" && leaderAddress != failed.address:
 		r.followHint(leaderAddress)
-		isRedirected = r.leader.getSession() != nil
+		isRedirected = r.leader.getLeaderSession() != nil
 	case r.leader == failed:
 		r.rotateLeader()
 	}

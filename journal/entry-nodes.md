@@ -125,3 +125,11 @@ Five recreations and three forced recoveries under load stored no copy and no re
 - The rate within a p99 of 50 ms is a quarter of that with 12 publishers. Each append still has a read and a write of its own at its entry node, which were a third of a node's profile. Every second step has a high p99; the garbage collector is the suspect.
 - Twelve publishers reached one step less than with ffa0747, in one run. The cause was not examined.
 - After an overload, the latency needs more than 4 s to recover.
+
+## One connection to a node
+
+The fault scenario `memory-limit` has 400 clients on nodes with a limit of 423 connections, and failed: an entry session and a direct one to the same node were two connections. Three fixes in turn each left
+it failing, until the opens were counted by their cause. Reads opened a second connection; a standby was opened beside a direct session; and during a freeze `connectAlternatives` opened 130 more in a second. Now a timely entry
+session takes the place of the direct one for calls, direct appends and relays. Two tests that expected the two extra connections now expect none.
+
+One of about 20 runs then ended in a division by zero in `computeHedgeTime`, which read a flag twice while a dial completed. That race would have crashed a publisher. It has no test of its own, because the window is a few instructions.

@@ -112,7 +112,7 @@ func TestFastPublisherConnectsDirectlyAndFallsBackToItsEntryNode(t *testing.T) {
 		const baseCount = 2 // The entry node and the standby.
 		require.EqualValues(t, baseCount, meter.openCount.Load())
 		time.Sleep(12 * time.Second)
-		require.EqualValues(t, baseCount+len(c.Nodes), meter.openCount.Load())
+		require.EqualValues(t, len(c.Nodes), meter.openCount.Load())
 		frozen := c.FindLeader("bench-0")
 		frozen.SetFrozen(true)
 		time.Sleep(3 * time.Second)
@@ -173,7 +173,7 @@ func TestOccasionalReaderKeepsItsConnection(t *testing.T) {
 }
 
 func TestModeratePublisherConnectsDirectlyOnlyAmongFew(t *testing.T) {
-	for otherCount, expectedCount := range map[int]int{300: 2 + 3, 900: 2} {
+	for otherCount, expectedCount := range map[int]int{300: 3, 900: 2} {
 		t.Run(fmt.Sprint("otherCount=", otherCount), func(t *testing.T) {
 			virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 				for index := range 2 * otherCount {
@@ -194,4 +194,35 @@ func TestModeratePublisherConnectsDirectlyOnlyAmongFew(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFastPublisherKeepsOneConnectionToEachNode(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		logs := []string{"a", "b", "c", "d", "e", "f"}
+		c.CreateLogs(3, logs...)
+		addIdleClients(t, c)
+		var meter trafficMeter
+		publisher := c.NewClient(publisherHost, meter.newDialer(c))
+		for index := range 1000 {
+			log := logs[index%len(logs)]
+			_, err := publisher.AppendBatch(t.Context(), log, newKeyedBatch(fmt.Sprint(index)))
+			require.NoError(t, err)
+			_, err = publisher.Read(t.Context(), log, client.Position{}, 1)
+			require.NoError(t, err)
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.EqualValues(t, len(c.Nodes), meter.openCount.Load())
+	})
+}
+
+func TestReadsShareTheConnectionToTheEntryNode(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		addIdleClients(t, c)
+		var meter trafficMeter
+		reader := newClientOf(c, c.FindLeader(testLog), meter.newDialer(c))
+		_, err := reader.Read(t.Context(), testLog, client.Position{}, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, meter.connectionCount.Load())
+	})
 }
