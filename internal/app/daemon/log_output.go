@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,6 +15,17 @@ import (
 
 // logFlushTimeout is how long an exiting process waits for its log output.
 const logFlushTimeout = time.Second
+
+// gRPC's logger is not synchronized, so it may be set only before any other use of gRPC.
+func init() { grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, defaultErrorWriter{})) }
+
+// defaultErrorWriter logs each write as an error of the current slog.Default.
+type defaultErrorWriter struct{}
+
+func (defaultErrorWriter) Write(message []byte) (int, error) {
+	slog.Error(strings.TrimSpace(string(message)))
+	return len(message), nil
+}
 
 // LogOutput is the only way from a node's process to its stderr. Nothing but Flush waits for it.
 type LogOutput struct {
@@ -38,8 +50,6 @@ func OpenLogOutput(stderr io.Writer, level slog.Level, isJSON bool) *LogOutput {
 		output.logger = slog.New(slog.NewJSONHandler(output, options))
 	}
 	slog.SetDefault(output.logger)
-	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard,
-		slog.NewLogLogger(output.logger.Handler(), slog.LevelError).Writer()))
 	return output
 }
 
