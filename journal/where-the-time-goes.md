@@ -110,3 +110,15 @@ idle, and a sixth is stolen. An append still costs 3.9 packets, which are the ne
 With 300 publishers, latency is twice that of ffa0747, and some appends miss at 100,000/s. The machines differ, and these had more steal.
 
 **The fourth question.** Is that the machines, the nodes or the client? Twelve nodes with the same load and connections per node answer it, if the builds alternate on them.
+
+## The same machines, alternating, commit 9bbb11ef
+
+Twelve two-core nodes, 400 logs and 300 publishers that began warm, each run on a new cluster. Two runs each; every record was read back, and none missed. The machines were 68 to 71% busy in all, with 7 to 10% steal.
+
+| Nodes; client | 8,000/s: p50; p99 in ms | 20,000/s |
+|---|---|---|
+| ffa0747; ffa0747 | 4.9, 5.4; 18, 16 | 9.2, 12.0; 37, 38 |
+| New; ffa0747 | 5.0, 6.2; 14, 22 | 11.4, 12.9; 46, 45 |
+| New; new | 5.4, 5.4; 22, 29 | 11.1, 12.5; 47, 46 |
+
+So most of the factor of two was the machines. What remains is real: on a busy node the p99 is a quarter higher with either client, so it comes from the nodes, and the new client adds to the tail at the lower rate. Neither has been profiled.
