@@ -38,3 +38,26 @@ time stopped counting after 1.6 s. The cold-start tests passed 160 of 160 runs, 
 
 An independent test then raised the delay just before the load. 371 to 3,204 appends missed, for up to 7 s, in 5 of 15 runs, and none in 16 runs without the
 two commits. A delay that rises together with the load looks like a growing queue for longer than the limit can wait.
+
+## Third attempt: a limit from the disk's write rate, not landed
+
+At a46e4163 the test failed 3 of 72 runs, each on a goodput of 1,180 to 1,184 and with no timeout.
+
+Counts per second show that the 23 s together acknowledge nearly the same number in each run, about 30,000. The first 3 s take 3,500 to 6,000 of them, where the
+disk sustains 3,900, and the following seconds pay for the excess. The failing run among 12 had the highest such count. The rest of the spread comes from
+what is still queued at the end.
+
+Both earlier fixes mistook a network delay for a queue. So this one used only the disk: while the last WAL write took over 10 ms, the limit outside an overload
+was at most a quarter of what that write's rate allows in the allowed delay, and at least 512 KiB.
+
+| Goodput | Runs | Mean | Lowest |
+|---|---|---|---|
+| ffa0747 | 48 | 1,233 | 1,188 |
+| a46e4163 | 48 | 1,227 | 1,184 |
+| With that limit | 12 | 1,248 | 1,221 |
+
+It refused a feasible load too. At 8 MB/s, disks of 200 MB/s fell to 1 MB/s for 300 or 500 ms: 37 to 72 of 3,000 appends got `busy` in 6 of 6 runs, and none without it.
+
+The test's disks are also fast until its load begins. For its first few hundred milliseconds, no measurement tells it from such a stall, and by then the excess is
+admitted. So a lower initial limit probably cannot serve both cases. Not tried: a higher sustained goodput, which is about 1,300 of the 1,465 that two copies of the
+payload allow.
