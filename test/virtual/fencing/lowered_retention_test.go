@@ -146,8 +146,9 @@ func TestLostReplicaIsReplacedBesideAFullFollowerThatLacksAnAppend(t *testing.T)
 		}
 		lost.Kill()
 		time.Sleep(healTime)
-		// The append is on its way while the follower finds that its disk is full.
-		f.Network.SetLink(leader.Name, full.Name, network.Conditions{Delay: 200 * time.Millisecond})
+		// The append is on its way while the follower finds that its disk is full. That takes up to 300 ms: a node
+		// measures its free space every 200 ms, and its health every 100 ms.
+		f.Network.SetLink(leader.Name, full.Name, network.Conditions{Delay: 400 * time.Millisecond})
 		time.Sleep(healTime)
 		result := make(chan error, 1)
 		go func() { result <- tryAppend() }()
