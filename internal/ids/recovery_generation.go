@@ -25,6 +25,8 @@ type RecoveryPoint struct {
 	Offset uint64
 	// ResumeOffset is that of the first record appended in this history, or 0 if it has used the lost offsets again.
 	ResumeOffset uint64
+	// LostPrefixEnd is 0, or the first offset of a history that began without the records from Offset up to it.
+	LostPrefixEnd uint64
 }
 
 // FindSharedOffset returns the offset below which a log with points still has the records that it had in generation.

@@ -76,6 +76,13 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	return offsets, err
 }
 
+// ListUnverifiedExtents returns the extents of the intact records of log that no hash links to it.
+func (n *Node) ListUnverifiedExtents(log ids.LogID) ([]store.Extent, error) {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	return n.engine.ListUnverifiedExtents(log)
+}
+
 func isSoleVoter(status *replica.Status) bool {
 	return status.Configuration.Equal(raft.Configuration{Voters: []ids.ReplicaID{status.ID}})
 }

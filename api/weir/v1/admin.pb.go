@@ -285,7 +285,9 @@ type ReplicaStatus struct {
 	// Set on a leader: the replica_id of each other voter that it replicates to, and whose disk is neither full nor hung.
 	WritableFollowerIds []uint64 `protobuf:"varint,29,rep,packed,name=writable_follower_ids,json=writableFollowerIds,proto3" json:"writable_follower_ids,omitempty"`
 	// The offsets below next_offset that the log has skipped.
-	Gaps          []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The limits that the log has committed, without kafka_log_append_time. Unset until it has had an entry with them.
+	Limits        *LogSettings `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *ReplicaStatus) GetWritableFollowerIds() []uint64 {
 func (x *ReplicaStatus) GetGaps() []*OffsetRange {
 	if x != nil {
 		return x.Gaps
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLimits() *LogSettings {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -2085,9 +2094,11 @@ type RecoverLogResponse struct {
 	// this offset if other replicas repair the damage. Until then, the data in between may not be records of the log.
 	UnverifiedNextOffset *uint64 `protobuf:"varint,5,opt,name=unverified_next_offset,json=unverifiedNextOffset,proto3,oneof" json:"unverified_next_offset,omitempty"`
 	// If the catalog's only voter is in a restored directory, its recovery covers the logs with their only voter there.
-	RestoredLogs  []*RestoredLog `protobuf:"bytes,6,rep,name=restored_logs,json=restoredLogs,proto3" json:"restored_logs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoredLogs []*RestoredLog `protobuf:"bytes,6,rep,name=restored_logs,json=restoredLogs,proto3" json:"restored_logs,omitempty"`
+	// The records that the recovery leaves out because they are unverified, by node. With from_node, only those of that node.
+	UnverifiedRecords []*UnverifiedRecords `protobuf:"bytes,7,rep,name=unverified_records,json=unverifiedRecords,proto3" json:"unverified_records,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverLogResponse) Reset() {
@@ -2162,6 +2173,67 @@ func (x *RecoverLogResponse) GetRestoredLogs() []*RestoredLog {
 	return nil
 }
 
+func (x *RecoverLogResponse) GetUnverifiedRecords() []*UnverifiedRecords {
+	if x != nil {
+		return x.UnverifiedRecords
+	}
+	return nil
+}
+
+// UnverifiedRecords counts the intact records of a node that damage separates from every trusted hash. A recovery moves
+// them to an archive, where they need ReadArchiveRequest.include_unverified.
+type UnverifiedRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	RecordCount   uint64                 `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnverifiedRecords) Reset() {
+	*x = UnverifiedRecords{}
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnverifiedRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnverifiedRecords) ProtoMessage() {}
+
+func (x *UnverifiedRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnverifiedRecords.ProtoReflect.Descriptor instead.
+func (*UnverifiedRecords) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UnverifiedRecords) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *UnverifiedRecords) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 type RestoredLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2175,7 +2247,7 @@ type RestoredLog struct {
 
 func (x *RestoredLog) Reset() {
 	*x = RestoredLog{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2259,7 @@ func (x *RestoredLog) String() string {
 func (*RestoredLog) ProtoMessage() {}
 
 func (x *RestoredLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2272,7 @@ func (x *RestoredLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
 func (*RestoredLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoredLog) GetLog() string {
@@ -2248,7 +2320,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2332,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2345,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Archive) GetId() string {
@@ -2354,7 +2426,7 @@ type ReadArchiveRequest struct {
 
 func (x *ReadArchiveRequest) Reset() {
 	*x = ReadArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2438,7 @@ func (x *ReadArchiveRequest) String() string {
 func (*ReadArchiveRequest) ProtoMessage() {}
 
 func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2451,7 @@ func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadArchiveRequest) GetNode() string {
@@ -2426,7 +2498,7 @@ type ReadArchiveResponse struct {
 
 func (x *ReadArchiveResponse) Reset() {
 	*x = ReadArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2510,7 @@ func (x *ReadArchiveResponse) String() string {
 func (*ReadArchiveResponse) ProtoMessage() {}
 
 func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2523,7 @@ func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
@@ -2492,7 +2564,7 @@ type DeleteArchiveRequest struct {
 
 func (x *DeleteArchiveRequest) Reset() {
 	*x = DeleteArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2576,7 @@ func (x *DeleteArchiveRequest) String() string {
 func (*DeleteArchiveRequest) ProtoMessage() {}
 
 func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2589,7 @@ func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeleteArchiveRequest) GetNode() string {
@@ -2542,7 +2614,7 @@ type DeleteArchiveResponse struct {
 
 func (x *DeleteArchiveResponse) Reset() {
 	*x = DeleteArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2626,7 @@ func (x *DeleteArchiveResponse) String() string {
 func (*DeleteArchiveResponse) ProtoMessage() {}
 
 func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2639,7 @@ func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type GetStatusRequest struct {
@@ -2580,7 +2652,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2664,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2677,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusRequest) GetLogSearch() string {
@@ -2632,7 +2704,7 @@ type AppendSummary struct {
 
 func (x *AppendSummary) Reset() {
 	*x = AppendSummary{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2716,7 @@ func (x *AppendSummary) String() string {
 func (*AppendSummary) ProtoMessage() {}
 
 func (x *AppendSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2729,7 @@ func (x *AppendSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
 func (*AppendSummary) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
@@ -2707,7 +2779,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2791,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2804,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogStatus) GetName() string {
@@ -2816,7 +2888,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2900,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2913,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2953,7 +3025,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3037,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3050,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -3007,7 +3079,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3091,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3104,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -3066,7 +3138,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3150,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3163,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -3111,7 +3183,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3195,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3208,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -3163,7 +3235,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3247,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3260,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -3219,7 +3291,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3303,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3316,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3287,7 +3359,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3371,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3384,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3345,7 +3417,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3429,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3442,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3390,7 +3462,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3474,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3487,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3449,7 +3521,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3533,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3546,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3564,7 +3636,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3648,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3661,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3614,7 +3686,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3698,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3711,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ClearFaultsRequest struct {
@@ -3651,7 +3723,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3735,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3748,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3694,7 +3766,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +3778,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +3791,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type InjectPowerLossRequest struct {
@@ -3731,7 +3803,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3815,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3828,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -3774,7 +3846,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3858,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3871,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type InitClusterRequest struct {
@@ -3810,7 +3882,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +3894,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +3907,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type InitClusterResponse struct {
@@ -3849,7 +3921,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3933,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3946,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3899,7 +3971,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +3983,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +3996,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type ListNodesResponse struct {
@@ -3936,7 +4008,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4020,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4033,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3982,7 +4054,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4066,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4079,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -4032,7 +4104,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4116,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4129,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type DecommissionNodeRequest struct {
@@ -4069,7 +4141,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4153,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4166,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -4112,7 +4184,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4196,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4209,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -4151,7 +4223,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4235,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4248,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Grant) GetRight() Right {
@@ -4205,7 +4277,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4289,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4302,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Token) GetName() string {
@@ -4266,7 +4338,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4350,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4363,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4325,7 +4397,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4409,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4422,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4368,7 +4440,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4452,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4465,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type ListTokensResponse struct {
@@ -4405,7 +4477,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4417,7 +4489,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4430,7 +4502,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4449,7 +4521,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4533,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4546,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4495,7 +4567,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4579,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4592,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -4546,7 +4618,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xfc\a\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xaa\b\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4585,7 +4657,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"has_damage\x18\x1c \x01(\bR\thasDamage\x122\n" +
 	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\x12(\n" +
-	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\"5\n" +
+	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\x12,\n" +
+	"\x06limits\x18) \x01(\v2\x14.weir.v1.LogSettingsR\x06limits\"5\n" +
 	"\vOffsetRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9d\x02\n" +
@@ -4716,7 +4789,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
-	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xa5\x02\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xf0\x02\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -4724,8 +4797,12 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\trecovered\x18\x03 \x01(\bR\trecovered\x12+\n" +
 	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x129\n" +
 	"\x16unverified_next_offset\x18\x05 \x01(\x04H\x00R\x14unverifiedNextOffset\x88\x01\x01\x129\n" +
-	"\rrestored_logs\x18\x06 \x03(\v2\x14.weir.v1.RestoredLogR\frestoredLogsB\x19\n" +
-	"\x17_unverified_next_offset\"^\n" +
+	"\rrestored_logs\x18\x06 \x03(\v2\x14.weir.v1.RestoredLogR\frestoredLogs\x12I\n" +
+	"\x12unverified_records\x18\a \x03(\v2\x1a.weir.v1.UnverifiedRecordsR\x11unverifiedRecordsB\x19\n" +
+	"\x17_unverified_next_offset\"J\n" +
+	"\x11UnverifiedRecords\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
+	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\"^\n" +
 	"\vRestoredLog\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\bR\trecovered\x12\x1f\n" +
@@ -4949,7 +5026,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -4976,135 +5053,138 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*TransferLeaderResponse)(nil),   // 22: weir.v1.TransferLeaderResponse
 	(*RecoverLogRequest)(nil),        // 23: weir.v1.RecoverLogRequest
 	(*RecoverLogResponse)(nil),       // 24: weir.v1.RecoverLogResponse
-	(*RestoredLog)(nil),              // 25: weir.v1.RestoredLog
-	(*Archive)(nil),                  // 26: weir.v1.Archive
-	(*ReadArchiveRequest)(nil),       // 27: weir.v1.ReadArchiveRequest
-	(*ReadArchiveResponse)(nil),      // 28: weir.v1.ReadArchiveResponse
-	(*DeleteArchiveRequest)(nil),     // 29: weir.v1.DeleteArchiveRequest
-	(*DeleteArchiveResponse)(nil),    // 30: weir.v1.DeleteArchiveResponse
-	(*GetStatusRequest)(nil),         // 31: weir.v1.GetStatusRequest
-	(*AppendSummary)(nil),            // 32: weir.v1.AppendSummary
-	(*LogStatus)(nil),                // 33: weir.v1.LogStatus
-	(*GetStatusResponse)(nil),        // 34: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 35: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 36: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 37: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 38: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 39: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 40: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 41: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 42: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 43: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 44: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 45: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 46: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 47: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 48: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 49: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 50: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 51: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 52: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 53: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 54: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 55: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 56: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 57: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 58: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 59: weir.v1.Grant
-	(*Token)(nil),                    // 60: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 61: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 62: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 63: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 64: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 65: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 66: weir.v1.RevokeTokenResponse
-	nil,                              // 67: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 68: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 69: weir.v1.AppendOutcomes
+	(*UnverifiedRecords)(nil),        // 25: weir.v1.UnverifiedRecords
+	(*RestoredLog)(nil),              // 26: weir.v1.RestoredLog
+	(*Archive)(nil),                  // 27: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 28: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 29: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 30: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 31: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 32: weir.v1.GetStatusRequest
+	(*AppendSummary)(nil),            // 33: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 34: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 35: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 36: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 37: weir.v1.GetNodeStatusResponse
+	(*VerifyRequest)(nil),            // 38: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 39: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 40: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 41: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 42: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 43: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 44: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 45: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 46: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 47: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 48: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 49: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 50: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 51: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 52: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 53: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 54: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 55: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 56: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 57: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 58: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 59: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 60: weir.v1.Grant
+	(*Token)(nil),                    // 61: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 62: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 63: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 64: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 65: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 66: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 67: weir.v1.RevokeTokenResponse
+	nil,                              // 68: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 69: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 70: weir.v1.AppendOutcomes
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
 	5,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
 	4,  // 2: weir.v1.ReplicaStatus.gaps:type_name -> weir.v1.OffsetRange
-	6,  // 3: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	26, // 4: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
-	1,  // 5: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 6: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 7: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 8: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	25, // 9: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
-	68, // 10: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	67, // 11: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	7,  // 12: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	8,  // 13: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	5,  // 14: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	32, // 15: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	33, // 16: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	7,  // 17: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 18: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	69, // 19: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	39, // 20: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	40, // 21: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	41, // 22: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	44, // 23: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	6,  // 24: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 25: weir.v1.Grant.right:type_name -> weir.v1.Right
-	59, // 26: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	59, // 27: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	60, // 28: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	9,  // 29: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	11, // 30: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	13, // 31: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	15, // 32: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	17, // 33: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	19, // 34: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	21, // 35: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	23, // 36: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	27, // 37: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	29, // 38: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	31, // 39: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	35, // 40: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	37, // 41: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	42, // 42: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	45, // 43: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	47, // 44: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	49, // 45: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	51, // 46: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	53, // 47: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	55, // 48: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	57, // 49: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	61, // 50: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	63, // 51: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	65, // 52: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	10, // 53: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	12, // 54: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	14, // 55: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	16, // 56: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	18, // 57: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	20, // 58: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	22, // 59: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	24, // 60: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	28, // 61: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	30, // 62: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	34, // 63: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	36, // 64: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	38, // 65: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	43, // 66: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	46, // 67: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	48, // 68: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	50, // 69: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	52, // 70: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	54, // 71: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	56, // 72: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	58, // 73: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	62, // 74: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	64, // 75: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	66, // 76: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	53, // [53:77] is the sub-list for method output_type
-	29, // [29:53] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	1,  // 3: weir.v1.ReplicaStatus.limits:type_name -> weir.v1.LogSettings
+	6,  // 4: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
+	27, // 5: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	1,  // 6: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 7: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 8: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 9: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	26, // 10: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	25, // 11: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
+	69, // 12: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	68, // 13: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	7,  // 14: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	8,  // 15: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	5,  // 16: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	33, // 17: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	34, // 18: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	7,  // 19: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 20: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	70, // 21: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	40, // 22: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	41, // 23: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	42, // 24: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	45, // 25: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 26: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 27: weir.v1.Grant.right:type_name -> weir.v1.Right
+	60, // 28: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	60, // 29: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	61, // 30: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	9,  // 31: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	11, // 32: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	13, // 33: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	15, // 34: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	17, // 35: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	19, // 36: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	21, // 37: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	23, // 38: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	28, // 39: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	30, // 40: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	32, // 41: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	36, // 42: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	38, // 43: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	43, // 44: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	46, // 45: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	48, // 46: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	50, // 47: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	52, // 48: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	54, // 49: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	56, // 50: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	58, // 51: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	62, // 52: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	64, // 53: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	66, // 54: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	10, // 55: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	12, // 56: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	14, // 57: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	16, // 58: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	18, // 59: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	20, // 60: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	22, // 61: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	24, // 62: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	29, // 63: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	31, // 64: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	35, // 65: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	37, // 66: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	39, // 67: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	44, // 68: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	47, // 69: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	49, // 70: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	51, // 71: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	53, // 72: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	55, // 73: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	57, // 74: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	59, // 75: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	63, // 76: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	65, // 77: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	67, // 78: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	55, // [55:79] is the sub-list for method output_type
+	31, // [31:55] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -5116,15 +5196,15 @@ func file_weir_v1_admin_proto_init() {
 	file_weir_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[43].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,14 +45,15 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 				omission += fmt.Sprintf(" (that offset is damaged, and unverified data follows up to offset %d; "+
 					"the recovery needs --from unless another replica repairs it)", *response.UnverifiedNextOffset)
 			}
+			details := formatUnverifiedRecords(response) + formatRestoredLogs(response)
 			if !response.Recovered {
 				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
 					"%d on may be lost%s: repeat the command with --yes to recover from it%s",
-					name, response.Node, response.NextOffset, omission, formatRestoredLogs(response))
+					name, response.Node, response.NextOffset, omission, details)
 			}
 			return options.printMessage(command, response,
 				"recovered log %s from %s; acknowledged records from offset %d on may have been lost%s%s",
-				name, response.Node, response.NextOffset, omission, formatRestoredLogs(response))
+				name, response.Node, response.NextOffset, omission, details)
 		}
 		if *isForAll {
 			return recoverWaitingLogs(ctx, admin, recoverLog)
@@ -61,6 +62,16 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	}
 	// The recovery verifies all records of the log, so it has no time limit by default.
 	return options.setAdminAction(command, 0, action)
+}
+
+// formatUnverifiedRecords returns one line for each of response.UnverifiedRecords, each after a newline.
+func formatUnverifiedRecords(response *weirv1.RecoverLogResponse) string {
+	var text strings.Builder
+	for _, unverified := range response.UnverifiedRecords {
+		fmt.Fprintf(&text, "\nthe recovery leaves out %d unverified records on %s, which damage separates from the log; "+
+			"it moves them to an archive, which 'weir archive export ID --unverified' prints", unverified.RecordCount, unverified.Node)
+	}
+	return text.String()
 }
 
 // formatRestoredLogs returns one line for each of response.RestoredLogs, each after a newline.

@@ -161,6 +161,17 @@ func TestDrainWaitsOnlyForUnlistedLogsOfItsNode(t *testing.T) {
 	}
 }
 
+func TestRecoveryPrintsUnverifiedRecords(t *testing.T) {
+	for commandLine, isRecovered := range map[string]bool{"log recover orders": false, "log recover orders --yes": true} {
+		response := &weirv1.RecoverLogResponse{
+			Node: "n1", Recovered: isRecovered, UnverifiedRecords: []*weirv1.UnverifiedRecords{{Node: "n2", RecordCount: 7}},
+		}
+		output := runUntilProgress(t, commandLine, []fakeAdmin{{recovery: response}})
+		require.Contains(t, output, "7 unverified records on n2")
+		require.Contains(t, output, "weir archive export ID --unverified")
+	}
+}
+
 func TestCatalogRecoveryPrintsRestoredLogs(t *testing.T) {
 	const commandLine = "log recover _catalog"
 	response := &weirv1.RecoverLogResponse{Node: "n1", RestoredLogs: []*weirv1.RestoredLog{{Log: "orders"}, {Log: "moved"}}}

@@ -217,6 +217,7 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 		KafkaConsumersStopped: r.KafkaConsumersStopped,
 		SettingsChecksum:      r.SettingsChecksum,
 		ResumeOffset:          r.ResumeOffset,
+		LostPrefixEnd:         r.LostPrefixEnd,
 	}
 }
 
@@ -231,6 +232,7 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 		KafkaConsumersStopped: message.KafkaConsumersStopped,
 		SettingsChecksum:      message.SettingsChecksum,
 		ResumeOffset:          message.ResumeOffset,
+		LostPrefixEnd:         message.LostPrefixEnd,
 	}
 }
 

@@ -26,7 +26,10 @@ type Recovery struct {
 	// ResumeOffset is that of the first record that is appended after the recovery. It is above every offset that a
 	// lost record can have had. It is 0 for the catalog, and below cluster version 4.
 	ResumeOffset uint64
-	Survivor     ids.ReplicaID
+	// LostPrefixEnd is the first offset of a Survivor that lacked the records from Offset up to it. It is 0 for any other
+	// Survivor, and below cluster version 4.
+	LostPrefixEnd uint64
+	Survivor      ids.ReplicaID
 	// Dropped lists the log's other replicas. They may have acknowledged records that Survivor lacks.
 	Dropped []ids.ReplicaID
 	// Term is the Raft term in which Survivor recorded a recovery of the catalog. It is 0 for a user log.
@@ -107,7 +110,9 @@ func (l *Log) ListRecoveryPoints() (points []ids.RecoveryPoint) {
 	for i, recovery := range l.Recoveries {
 		checksum = recovery.updateChecksum(checksum)
 		generation := ids.NewRecoveryGeneration(i+1, checksum)
-		points = append(points, ids.RecoveryPoint{Generation: generation, Offset: recovery.Offset, ResumeOffset: recovery.ResumeOffset})
+		points = append(points, ids.RecoveryPoint{
+			Generation: generation, Offset: recovery.Offset, ResumeOffset: recovery.ResumeOffset, LostPrefixEnd: recovery.LostPrefixEnd,
+		})
 	}
 	return points
 }

@@ -58,12 +58,28 @@ func (s *session) reportRecords(
 	if entry := s.Catalog().Log(log); entry != nil && log != ids.CatalogLog && !catalog.IsInternalLog(entry.Name) {
 		response.UnverifiedFirstOffset = offsets.FindUnverifiedStart(entry.Settings, time.Now())
 	}
+	// A replica's state has trusted hashes, and the catalog needs no records.
+	if err == nil && offsets.Replica == 0 && log != ids.CatalogLog && !request.Repair {
+		response.UnverifiedRuns = s.listUnverifiedRuns(log)
+	}
 	if stopped := offsets.Stopped; stopped != nil {
 		response.StoppedReplica = &clusterv1.StoppedReplica{
 			LastTerm: stopped.LastEntry.Term, LastIndex: stopped.LastEntry.Index, CheckpointOffset: stopped.CheckpointOffset,
 		}
 	}
 	return response, err
+}
+
+// listUnverifiedRuns only logs an error, because the choice of the survivor does not depend on its result.
+func (s *session) listUnverifiedRuns(log ids.LogID) (runs []*clusterv1.UnverifiedRun) {
+	extents, err := s.node.ListUnverifiedExtents(log)
+	if err != nil {
+		s.logger.Warn("cannot count the unverified records of a log", "log_id", log, "error", err)
+	}
+	for _, extent := range extents {
+		runs = append(runs, &clusterv1.UnverifiedRun{FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset})
+	}
+	return runs
 }
 
 // adoptLastRecovery records that the local replica follows the last recovery of the user log entry. It fails if that

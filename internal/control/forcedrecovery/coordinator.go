@@ -133,6 +133,9 @@ func (c *Coordinator) dropOtherReplicas(
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
 		recovery.ResumeOffset = state.ChooseResumeOffset(state.Log(log), recovery)
+		if state.ClusterVersion() < ids.ClusterVersion4 {
+			recovery.LostPrefixEnd = 0 // A node of v0.3.0 would drop the field from its copy.
+		}
 		recovered := state.Log(log).RecordRecovery(recovery)
 		return catalog.Delta{PutLogs: []catalog.Log{recovered}}, nil
 	})

@@ -60,6 +60,8 @@ type Status struct {
 	FirstOffset, AppliedOffset, NextOffset uint64
 	// Gaps is Position.Gaps.
 	Gaps sequencer.Gaps
+	// Settings are those that the log has committed, or the zero value until its present history has begun.
+	Settings sequencer.Settings
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
@@ -127,6 +129,9 @@ func (r *Replica) Status() Status {
 		FullResources: r.listFullResources(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
+	if r.state.HasHistory(status.Term) {
+		status.Settings = r.state.Settings()
+	}
 	if r.apply.isApplying {
 		status.ApplyBehind = r.host.Now() - r.apply.behindTime
 	}

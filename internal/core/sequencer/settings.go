@@ -70,12 +70,12 @@ func (s Settings) Merge(proposed Settings) Settings {
 	s.SegmentBytes, s.SegmentAge = proposed.SegmentBytes, proposed.SegmentAge
 	isInherited := proposed.Revision.Version == 0
 	if !isInherited && proposed.Revision.IsAfter(s.Revision) {
-		return proposed.raiseLimits(s, proposed.Revision.InheritedLimits)
+		return proposed.RaiseLimits(s, proposed.Revision.InheritedLimits)
 	}
 	if !isInherited || s.Revision.IsAfter(proposed.Revision) {
 		return s
 	}
-	raised := s.raiseLimits(proposed, AllLimits)
+	raised := s.RaiseLimits(proposed, AllLimits)
 	// A recovery of the catalog thereby costs no entry in the logs that it does not concern.
 	if raised != s {
 		raised.Revision = proposed.Revision
@@ -83,8 +83,8 @@ func (s Settings) Merge(proposed Settings) Settings {
 	return raised
 }
 
-// raiseLimits returns s with each of limits at least as high as in other.
-func (s Settings) raiseLimits(other Settings, limits LimitSet) Settings {
+// RaiseLimits returns s with each of limits at least as high as in other.
+func (s Settings) RaiseLimits(other Settings, limits LimitSet) Settings {
 	if limits&LimitMaxBytes != 0 {
 		s.Retention.MaxBytes = chooseHigherLimit(s.Retention.MaxBytes, other.Retention.MaxBytes)
 	}

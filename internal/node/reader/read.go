@@ -141,7 +141,7 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 	return result, err
 }
 
-// checkStart refuses a read from an offset that retention has removed, or that follows a lost record.
+// checkStart refuses a read from an offset that retention has removed, that is lost, or that follows a lost record.
 func (reader *Reader) checkStart(view *shard.LogView, from uint64) error {
 	isInsideGap := view.Gaps.IsInside(from)
 	if isInsideGap || from > view.NextOffset {
@@ -153,6 +153,9 @@ func (reader *Reader) checkStart(view *shard.LogView, from uint64) error {
 		return newOutOfRangeError("belongs to another history of the log", from, view.Position)
 	}
 	if view.Gaps.Skip(from) < view.FirstOffset {
+		if reader.config.Replicas.GetRecoveryPoints(view.Log).IsInLostPrefix(from) {
+			return newOutOfRangeError("was lost, and a forced recovery has continued the log without it", from, view.Position)
+		}
 		return newOutOfRangeError("was removed by retention", from, view.Position)
 	}
 	return nil

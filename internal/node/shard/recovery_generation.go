@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -66,6 +68,11 @@ func (r RecoveryPoints) ExplainAbsence(offset uint64) error {
 		return r.newRecoveryError(offset, recoveryOffset)
 	}
 	return nil
+}
+
+// IsInLostPrefix reports whether a recovery has continued the log without its first records, including that at offset.
+func (r RecoveryPoints) IsInLostPrefix(offset uint64) bool {
+	return slices.ContainsFunc(r, func(point ids.RecoveryPoint) bool { return point.Offset <= offset && offset < point.LostPrefixEnd })
 }
 
 func (r RecoveryPoints) newRecoveryError(offset, recoveryOffset uint64) error {

@@ -404,8 +404,9 @@ func (s *Service) DescribeLog(
 	s.confirmFollowers(ctx, surveyed, []*catalog.Log{log})
 	view := surveyed.viewLog(log)
 	response := &weirv1.DescribeLogResponse{
-		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),
-		Leader: view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
+		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount),
+		Settings: describeSettings(log.Settings, local.state.GetInheritedLimits(log), cmp.Or(view.leader, view.newest).GetLimits()),
+		Leader:   view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
 		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
 	}
 	if !local.isConfirmed {
@@ -413,4 +414,33 @@ func (s *Service) DescribeLog(
 		response.Problem = strings.TrimPrefix(response.Problem+"; "+unconfirmedCatalogReason, "; ")
 	}
 	return response, nil
+}
+
+// describeSettings returns the catalog's settings, with each of the inherited limits raised to that in reported, which may be
+// nil. The log does the same in sequencer.Settings.Merge. For any other limit, a replica can only lag behind the catalog.
+func describeSettings(settings catalog.Settings, inherited sequencer.LimitSet, reported *weirv1.LogSettings) *weirv1.LogSettings {
+	committed, err := parseSettings(reported)
+	if reported == nil || err != nil {
+		return cluster.ConvertSettings(settings)
+	}
+	limits := extractLimits(settings).RaiseLimits(extractLimits(committed), inherited)
+	if limits.KeyWindow == extractLimits(settings).KeyWindow {
+		limits.KeyWindow = settings.IdempotencyWindow // The default stays 0.
+	}
+	described := convertLimits(limits)
+	described.KafkaLogAppendTime = settings.UsesLogAppendTime
+	return described
+}
+
+func extractLimits(settings catalog.Settings) sequencer.Settings {
+	return sequencer.Settings{
+		Retention: sequencer.Retention{MaxBytes: settings.RetentionBytes, MaxAge: settings.RetentionAge},
+		KeyWindow: cmp.Or(settings.IdempotencyWindow, sequencer.DefaultKeyWindow),
+	}
+}
+
+func convertLimits(limits sequencer.Settings) *weirv1.LogSettings {
+	return cluster.ConvertSettings(catalog.Settings{
+		RetentionBytes: limits.Retention.MaxBytes, RetentionAge: limits.Retention.MaxAge, IdempotencyWindow: limits.KeyWindow,
+	})
 }

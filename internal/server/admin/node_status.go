@@ -7,6 +7,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 )
@@ -107,6 +108,9 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 	}
 	for _, gap := range hosted.Gaps {
 		status.Gaps = append(status.Gaps, &weirv1.OffsetRange{Start: gap.Start, End: gap.End})
+	}
+	if hosted.Settings != (sequencer.Settings{}) {
+		status.Limits = convertLimits(hosted.Settings)
 	}
 	if isUncertain(&hosted.Status) {
 		status.State = stateUncertain

@@ -52,6 +52,7 @@ func (s *Service) recoverFromReplica(
 	}
 	response := &weirv1.RecoverLogResponse{
 		Node: state.NodeName(plan.Survivor.Node()), NextOffset: plan.Offset, UnreachableNodes: plan.unreachableNames,
+		UnverifiedRecords: plan.countUnverifiedRecords(state),
 	}
 	if !request.Confirm {
 		if plan.damagedOffset != nil && *plan.damagedOffset < plan.Offset {

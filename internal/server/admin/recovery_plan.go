@@ -79,13 +79,16 @@ func (s *Service) planRecovery(
 		}
 	}
 	plan.view = surveyed.viewLog(log)
-	err = cmp.Or(plan.checkNeed(plan.view), plan.chooseLongestHistory(candidates, offsets))
-	if err != nil {
+	if err := plan.checkNeed(plan.view); err != nil {
 		return nil, err
+	}
+	plan.offsets = offsets
+	plan.chooseLongestHistory(candidates, offsets)
+	if plan.Survivor == 0 {
+		return nil, plan.explainMissingSurvivor(state, request.FromNode)
 	}
 	survivor := plan.Survivor.Node()
 	plan.endOffset = findEndOffset(offsets[survivor])
-	plan.offsets = offsets
 	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
 }
 
@@ -233,8 +236,8 @@ func listRecordHolders(state *catalog.State, log *catalog.Log, name string) (nod
 }
 
 // chooseLongestHistory chooses among nodes the replica that Raft would elect, unless a store has more records than that
-// replica has in its store and its entries together.
-func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOffsetsByNode) error {
+// replica has in its store and its entries together. Survivor is 0 if there is neither.
+func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOffsetsByNode) {
 	log := p.view.log
 	best := chooseNewestReplica(p.view, offsets)
 	p.Survivor = ids.ReplicaID(best.GetReplicaId())
@@ -255,11 +258,56 @@ func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOf
 	if p.view.isDiverged() {
 		p.Offset = 0 // The histories may differ anywhere.
 	}
-	if p.Survivor == 0 {
-		return fmt.Errorf("%w: no replica of log %q is reachable, and no node that joined again has kept its records; "+
-			"if none will return, delete the log with --force", catalog.ErrPrecondition, log.Name)
+}
+
+// explainMissingSurvivor returns the error for a plan without a Survivor. fromNode is that of the request.
+func (p *recoveryPlan) explainMissingSurvivor(state *catalog.State, fromNode string) error {
+	name := p.view.log.Name
+	var counts []string
+	for _, unverified := range p.countUnverifiedRecords(state) {
+		counts = append(counts, fmt.Sprintf("%d on %s", unverified.RecordCount, unverified.Node))
 	}
-	return nil
+	switch {
+	case len(counts) > 0:
+		subject := "no reachable node has a"
+		if p.isChosen {
+			subject = "node " + fromNode + " has no"
+		}
+		return fmt.Errorf("%w: %s verified record of log %q, but damage has left unverified records (%s); recover the log "+
+			"from another node or, if no other has its records, delete it with --force: either moves them to an archive, "+
+			"which 'weir archive export ID --unverified' prints", catalog.ErrPrecondition, subject, name, strings.Join(counts, ", "))
+	case p.isChosen:
+		return fmt.Errorf("%w: node %s is unreachable or has no records of log %q; choose another node, or omit --from",
+			catalog.ErrPrecondition, fromNode, name)
+	}
+	return fmt.Errorf("%w: no replica of log %q is reachable, and no node that joined again has kept its records; "+
+		"if none will return, delete the log with --force", catalog.ErrPrecondition, name)
+}
+
+// countUnverifiedRecords returns the numbers of unverified records that the recovery archives on the nodes of p.offsets.
+func (p *recoveryPlan) countUnverifiedRecords(state *catalog.State) (counts []*weirv1.UnverifiedRecords) {
+	for _, id := range slices.Sorted(maps.Keys(p.offsets)) {
+		fromOffset := p.Offset
+		if id == p.Survivor.Node() {
+			fromOffset = p.endOffset // The earlier ones stay in its store.
+		}
+		if recordCount := countRunOffsets(p.offsets[id].UnverifiedRuns, fromOffset); recordCount > 0 {
+			counts = append(counts, &weirv1.UnverifiedRecords{Node: state.NodeName(id), RecordCount: recordCount})
+		}
+	}
+	return counts
+}
+
+// countRunOffsets returns the number of distinct offsets from fromOffset on in runs, which it sorts.
+func countRunOffsets(runs []*clusterv1.UnverifiedRun, fromOffset uint64) (offsetCount uint64) {
+	slices.SortFunc(runs, func(a, b *clusterv1.UnverifiedRun) int { return cmp.Compare(a.FirstOffset, b.FirstOffset) })
+	for _, run := range runs {
+		if firstOffset := max(fromOffset, run.FirstOffset); firstOffset < run.NextOffset {
+			offsetCount += run.NextOffset - firstOffset
+			fromOffset = run.NextOffset
+		}
+	}
+	return offsetCount
 }
 
 // excludeReusedOffsets lowers Offset to that of each recovery of the survivor that a restored copy of it may precede. The
@@ -287,7 +335,7 @@ func (p *recoveryPlan) checkFirstOffset(nodeName string, firstOffset uint64) err
 		return nil
 	}
 	if p.isChosen {
-		p.Offset = min(p.Offset, trimmedOffset)
+		p.Offset, p.LostPrefixEnd = min(p.Offset, trimmedOffset), firstOffset
 		return nil
 	}
 	return fmt.Errorf("%w: the longest history of log %q, on %s, lacks offsets %d to %d, which its retention keeps; "+

@@ -75,6 +75,20 @@ func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error)
 	return extent, err
 }
 
+// ListUnverifiedExtents is store.Store.ListUnverifiedExtents for log id, which need not be open. It blocks on disk.
+func (e *Engine) ListUnverifiedExtents(id ids.LogID) (extents []store.Extent, err error) {
+	addExtents := func(source *store.Store) error {
+		found, err := source.ListUnverifiedExtents()
+		extents = append(extents, found...)
+		return err
+	}
+	err = e.receive(id, func(log *appliedLog) error { return addExtents(log.getImportStore()) })
+	if errors.Is(err, ErrUnknownLog) {
+		err = e.inspectStores(id, func(v *view) error { return addExtents(v.store) })
+	}
+	return extents, err
+}
+
 // FindTrimmedOffset returns an offset below which the files of log id show that retention has removed all records. The log
 // need not be open, and needs no checkpoint. It blocks on disk.
 func (e *Engine) FindTrimmedOffset(id ids.LogID) (trimmedOffset uint64) {

@@ -84,6 +84,22 @@ func (s *Store) ListUnlinkedRuns() (unlinked []Run, err error) {
 	return slices.DeleteFunc(unlinked, func(run Run) bool { return run.IsVerified && run.End.Byte <= end.Byte }), nil
 }
 
+// ListUnverifiedExtents returns the extents of the results of ListUnlinkedRuns that are not verified. It reads nothing
+// if the files are masked.
+func (s *Store) ListUnverifiedExtents() (extents []Extent, err error) {
+	names, _ := s.listLastSegments()
+	if !slices.ContainsFunc(names, func(name segmentName) bool { return name.salt == noSalt }) {
+		return nil, nil
+	}
+	runs, err := s.ListUnlinkedRuns()
+	for _, run := range runs {
+		if !run.IsVerified {
+			extents = append(extents, run.Extent)
+		}
+	}
+	return extents, err
+}
+
 // CopyTo durably writes a result of ListUnlinkedRuns to a new store of its log in destination.
 func (run Run) CopyTo(destination *Directory, generation uint64) error {
 	name := Name{Log: run.source.name.Log, Generation: generation}

@@ -139,8 +139,19 @@ func TestDescriptionHasTheRetentionThatARecoveredCatalogHasLost(t *testing.T) {
 	runWithLostRaise(t, func(t *testing.T, f fixture, survivor *virtual.Node) {
 		description, err := survivor.Admin.DescribeLog(f.newContext(callTimeout), &weirv1.DescribeLogRequest{Name: testLog})
 		require.NoError(t, err)
+		require.EqualValues(t, time.Hour.Milliseconds(), description.Settings.RetentionMs)
+		require.Zero(t, description.Settings.IdempotencyWindowMs, "the default")
+
+		list, err := survivor.Admin.ListLogs(f.newContext(callTimeout), &weirv1.ListLogsRequest{Prefix: testLog})
+		require.NoError(t, err)
+		require.Len(t, list.Logs, 1)
 		knownbug.ExpectFailure(t, "inherited-limits", func(t require.TestingT) {
-			require.EqualValues(t, time.Hour.Milliseconds(), description.Settings.RetentionMs)
+			require.EqualValues(t, time.Hour.Milliseconds(), list.Logs[0].Settings.RetentionMs)
 		})
+
+		f.setRetention(survivor, 2*time.Minute)
+		description, err = survivor.Admin.DescribeLog(f.newContext(callTimeout), &weirv1.DescribeLogRequest{Name: testLog})
+		require.NoError(t, err)
+		require.EqualValues(t, (2 * time.Minute).Milliseconds(), description.Settings.RetentionMs)
 	})
 }

@@ -60,7 +60,7 @@ func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
 
 func TestRecoveryRefusesASoleStoreWithoutItsFirstSegment(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+	runInBothFormats(t, func(t *testing.T, f fixture, isUnconverted bool) {
 		holder := f.createUnreplicatedLog()
 		for index := range segmentRecordCount {
 			f.appendValues(holder, unreplicatedLog, fmt.Sprint(index, strings.Repeat("x", 1_000_000)))
@@ -84,7 +84,23 @@ func TestRecoveryRefusesASoleStoreWithoutItsFirstSegment(t *testing.T) {
 		service := weirv1.NewLogServiceClient(holder.Connect(virtual.OperatorHost))
 		_, err = service.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: unreplicatedLog, From: new(uint64(1))})
 		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, weirv1.ExtractError(err).GetCode())
-		knownbug.ExpectFailure(t, "lost-first-records", func(t require.TestingT) { require.NotContains(t, err.Error(), "removed by retention") })
+		requireLoss := func(t require.TestingT) { require.ErrorContains(t, err, "offset=1 was lost") }
+		if isUnconverted {
+			knownbug.ExpectFailure(t, "lost-first-records", requireLoss)
+			return
+		}
+		requireLoss(t)
+
+		// A later trim changes the cause only for the records that the recovery has kept.
+		firstOffset := weirv1.ExtractError(err).GetFirstOffset()
+		update := &weirv1.UpdateLogRequest{Name: unreplicatedLog, RetentionMs: new(uint64(1000)), Confirm: true}
+		_, err = holder.Admin.UpdateLog(f.newContext(time.Minute), update)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute) // Live idempotency keys delay the trim.
+		for offset, expected := range map[uint64]string{firstOffset - 1: "was lost", firstOffset: "was removed by retention"} {
+			_, err = service.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: unreplicatedLog, From: &offset})
+			require.ErrorContains(t, err, expected)
+		}
 	})
 }
 

@@ -35,12 +35,17 @@ func TestUnconvertedRecordBeforeATornOneIsRecovered(t *testing.T) {
 		preview, err := replicas[2].Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog})
 		require.NoError(t, err)
 		require.LessOrEqual(t, preview.NextOffset, uint64(2))
-		knownbug.ExpectFailure(t, "unlinked-prefix", func(t require.TestingT) { require.EqualValues(t, 10, preview.GetUnverifiedNextOffset()) })
+		recordCounts := map[string]uint64{}
+		for _, unverified := range preview.UnverifiedRecords {
+			recordCounts[unverified.Node] = unverified.RecordCount
+		}
+		// The survivor has "shared", so the recovery leaves out "linked" and "foreign".
+		require.Equal(t, map[string]uint64{replicas[0].Name: 2, replicas[1].Name: 2}, recordCounts)
 		knownbug.ExpectFailure(t, "unlinked-prefix", func(t require.TestingT) { require.EqualValues(t, 2, preview.NextOffset) })
 
 		require.NoError(t, f.tryRecovery(replicas[2], testLog))
 		time.Sleep(healTime)
-		require.Subset(t, slices.Concat(f.readArchives(testLog, true)...), []string{"linked", "foreign"})
+		require.Equal(t, [][]string{{"linked", "foreign"}, {"linked", "foreign"}}, f.readArchives(testLog, true))
 		archives := f.listArchives()
 		require.Len(t, archives, 2)
 		for _, archive := range archives {
@@ -57,11 +62,24 @@ func TestUnconvertedReplicaWithATornRecordCanBeTheSurvivor(t *testing.T) {
 		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[0].Name, Confirm: true}
 		_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
 		knownbug.ExpectFailure(t, "unlinked-prefix", func(t require.TestingT) { require.NoError(t, err) })
+		require.ErrorContains(t, err, fmt.Sprintf("unverified records (3 on %s)", replicas[0].Name))
+		require.ErrorContains(t, err, "weir archive export ID --unverified")
 
-		// The refusal advises a forced deletion, which must keep the records.
+		// A forced deletion, the last resort that the refusal names, must keep the records.
 		_, err = replicas[2].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: testLog, Force: true})
 		require.NoError(t, err)
 		time.Sleep(healTime)
 		require.Subset(t, slices.Concat(f.readArchives(testLog, true)...), []string{"shared", "linked"})
+	})
+}
+
+func TestRecoveryFromAStoppedNodeAdvisesNoDeletion(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.tearRecordWithAFrame()
+		replicas[0].Stop()
+		_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[0].Name})
+		require.ErrorContains(t, err, "choose another node")
+		require.NotContains(t, err.Error(), "--force")
 	})
 }

@@ -684,7 +684,9 @@ type Recovery struct {
 	// Set with nonce, for a recovery of the catalog.
 	SettingsChecksum uint32 `protobuf:"varint,7,opt,name=settings_checksum,json=settingsChecksum,proto3" json:"settings_checksum,omitempty"`
 	// Set from cluster version 4 on, for a recovery of a user log.
-	ResumeOffset  uint64 `protobuf:"varint,8,opt,name=resume_offset,json=resumeOffset,proto3" json:"resume_offset,omitempty"`
+	ResumeOffset uint64 `protobuf:"varint,8,opt,name=resume_offset,json=resumeOffset,proto3" json:"resume_offset,omitempty"`
+	// Set from cluster version 4 on, if the survivor lacked the first records of the log.
+	LostPrefixEnd uint64 `protobuf:"varint,9,opt,name=lost_prefix_end,json=lostPrefixEnd,proto3" json:"lost_prefix_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *Recovery) GetSettingsChecksum() uint32 {
 func (x *Recovery) GetResumeOffset() uint64 {
 	if x != nil {
 		return x.ResumeOffset
+	}
+	return 0
+}
+
+func (x *Recovery) GetLostPrefixEnd() uint64 {
+	if x != nil {
+		return x.LostPrefixEnd
 	}
 	return 0
 }
@@ -1153,7 +1162,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12)\n" +
 	"\x10inherited_limits\x18\x12 \x01(\rR\x0finheritedLimits\x12/\n" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
-	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\x8c\x02\n" +
+	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\xb4\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -1162,7 +1171,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\x12\x14\n" +
 	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12+\n" +
 	"\x11settings_checksum\x18\a \x01(\rR\x10settingsChecksum\x12#\n" +
-	"\rresume_offset\x18\b \x01(\x04R\fresumeOffset\"/\n" +
+	"\rresume_offset\x18\b \x01(\x04R\fresumeOffset\x12&\n" +
+	"\x0flost_prefix_end\x18\t \x01(\x04R\rlostPrefixEnd\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xb0\x01\n" +

@@ -723,6 +723,11 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostPrefixEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPrefixEnd))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ResumeOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeOffset))
 		i--
@@ -1377,6 +1382,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.ResumeOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeOffset))
+	}
+	if m.LostPrefixEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostPrefixEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3839,6 +3847,25 @@ func (m *Recovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResumeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPrefixEnd", wireType)
+			}
+			m.LostPrefixEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostPrefixEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6935,6 +6962,25 @@ func (m *Recovery) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResumeOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPrefixEnd", wireType)
+			}
+			m.LostPrefixEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostPrefixEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2495,9 +2495,11 @@ type FindStoredOffsetResponse struct {
 	// With dry_run_nodes: the offset that the dry run has reported.
 	DryRunOffset uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
 	// Whether all entries up to replica_next_offset are committed, because the replica is its own only voter.
-	IsSoleVoter   bool `protobuf:"varint,8,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSoleVoter bool `protobuf:"varint,8,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
+	// The intact records that no hash links to the log, if the node has no replica's state. They may overlap.
+	UnverifiedRuns []*UnverifiedRun `protobuf:"bytes,9,rep,name=unverified_runs,json=unverifiedRuns,proto3" json:"unverified_runs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
@@ -2586,6 +2588,66 @@ func (x *FindStoredOffsetResponse) GetIsSoleVoter() bool {
 	return false
 }
 
+func (x *FindStoredOffsetResponse) GetUnverifiedRuns() []*UnverifiedRun {
+	if x != nil {
+		return x.UnverifiedRuns
+	}
+	return nil
+}
+
+// UnverifiedRun has the records from first_offset up to, and not including, next_offset.
+type UnverifiedRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstOffset   uint64                 `protobuf:"varint,1,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	NextOffset    uint64                 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnverifiedRun) Reset() {
+	*x = UnverifiedRun{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnverifiedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnverifiedRun) ProtoMessage() {}
+
+func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnverifiedRun.ProtoReflect.Descriptor instead.
+func (*UnverifiedRun) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *UnverifiedRun) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *UnverifiedRun) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 type StoppedReplica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last entry.
@@ -2599,7 +2661,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2673,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2686,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -2658,7 +2720,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2732,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2745,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -2712,7 +2774,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2786,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2799,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -2958,7 +3020,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\x1b\n" +
 	"\tis_chosen\x18\b \x01(\bR\bisChosen\x12%\n" +
-	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\x9a\x03\n" +
+	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\xe3\x03\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
@@ -2968,8 +3030,13 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rdry_run_nodes\x18\x05 \x03(\tR\vdryRunNodes\x126\n" +
 	"\x17unverified_first_offset\x18\x06 \x01(\x04R\x15unverifiedFirstOffset\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\"\n" +
-	"\ris_sole_voter\x18\b \x01(\bR\visSoleVoterB\x11\n" +
-	"\x0f_damaged_offset\"y\n" +
+	"\ris_sole_voter\x18\b \x01(\bR\visSoleVoter\x12G\n" +
+	"\x0funverified_runs\x18\t \x03(\v2\x1e.weir.cluster.v1.UnverifiedRunR\x0eunverifiedRunsB\x11\n" +
+	"\x0f_damaged_offset\"S\n" +
+	"\rUnverifiedRun\x12!\n" +
+	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vnext_offset\x18\x02 \x01(\x04R\n" +
+	"nextOffset\"y\n" +
 	"\x0eStoppedReplica\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
@@ -3013,7 +3080,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -3054,13 +3121,14 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*ForceSoleVoterResponse)(nil),    // 36: weir.cluster.v1.ForceSoleVoterResponse
 	(*FindStoredOffsetRequest)(nil),   // 37: weir.cluster.v1.FindStoredOffsetRequest
 	(*FindStoredOffsetResponse)(nil),  // 38: weir.cluster.v1.FindStoredOffsetResponse
-	(*StoppedReplica)(nil),            // 39: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 40: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 41: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 42: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 43: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 44: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 45: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*UnverifiedRun)(nil),             // 39: weir.cluster.v1.UnverifiedRun
+	(*StoppedReplica)(nil),            // 40: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 41: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 42: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 43: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 44: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 45: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 46: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -3075,62 +3143,63 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 9: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 10: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	23, // 11: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	42, // 12: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	43, // 13: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	43, // 12: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	44, // 13: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 14: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	28, // 15: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
 	21, // 16: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
 	24, // 17: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
 	1,  // 18: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	44, // 19: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	45, // 20: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	45, // 19: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	46, // 20: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 	1,  // 21: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	32, // 22: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
 	32, // 23: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
 	1,  // 24: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 25: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 26: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	39, // 27: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	1,  // 28: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	25, // 29: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	22, // 30: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 31: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 32: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 33: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 34: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 35: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	14, // 36: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	17, // 37: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	19, // 38: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	21, // 39: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	24, // 40: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	40, // 41: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	26, // 42: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	30, // 43: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	33, // 44: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
-	35, // 45: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	37, // 46: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 47: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 48: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 49: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 50: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	13, // 51: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	15, // 52: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	18, // 53: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	20, // 54: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	22, // 55: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	29, // 56: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	41, // 57: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	27, // 58: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	31, // 59: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	34, // 60: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
-	36, // 61: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	38, // 62: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	47, // [47:63] is the sub-list for method output_type
-	31, // [31:47] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	40, // 27: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	39, // 28: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
+	1,  // 29: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	25, // 30: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	22, // 31: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 32: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 33: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 34: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 35: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 36: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	14, // 37: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	17, // 38: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	19, // 39: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	21, // 40: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	24, // 41: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	41, // 42: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	26, // 43: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	30, // 44: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	33, // 45: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	35, // 46: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	37, // 47: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 48: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 49: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 50: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 51: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	13, // 52: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	15, // 53: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	18, // 54: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	20, // 55: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	22, // 56: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	29, // 57: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	42, // 58: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	27, // 59: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	31, // 60: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	34, // 61: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	36, // 62: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	38, // 63: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	48, // [48:64] is the sub-list for method output_type
+	32, // [32:48] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -3145,7 +3214,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
