@@ -21,7 +21,11 @@ logs are not checked, because they are trimmed without a retention.
 
 The first fix exempted it, because it has no other copy to protect. On a real node without its WAL and first segment, `log recover --yes` then reported
 "from offset 272 on" for a log that had lost offsets 0 to 27, and `weir verify` passed. The manifest now records trims, so the exemption is gone.
-A read of the lost offsets still names retention as the cause (lost-first-records).
+
+A read of the lost offsets named retention as the cause. The recovery's two offsets cannot tell a lost record from one that was kept and
+trimmed later, so the catalog now also records the survivor's first offset, and a read below it says that the record was lost. That includes
+offsets that retention had removed before the loss, as in the command's report. A node of v0.3.0 would drop the field, so a recovery below
+cluster version 4 does not set it (lost-first-records).
 
 ## Tests
 

@@ -80,7 +80,9 @@ Builds of ffa0747 and of this design alternated on one core of a heavily loaded 
 | Its messages and flushes per append | 4.017 and 7.755 | The same |
 
 The records from before the upgrade entry are still trimmed at marks, and a lowered size no longer adds any. If every node that knew an update is lost
-with the catalog, the log keeps the higher limits while the catalog shows the lower ones, until an update names them (inherited-limits in the known issues).
+with the catalog, the log keeps the higher limits while the catalog shows the lower ones, until an update names them.
+`weir log describe` therefore raises each inherited limit to the one that the leader, or else the newest replica, reports. It takes no other limit from a
+replica, which may lag behind a confirmed update. `weir log list` asks no replica (inherited-limits in the known issues).
 
 ## Tests
 

@@ -65,6 +65,10 @@ Where v0.3.0 served the records before damage in a first segment, they are now w
 begin at the zero position and end at a frame that does not verify. v0.3.0 guessed between them, and served foreign records ([frames-1](bug-frames-1-foreign-first-block.md)).
 Each such case is an expected failure. Those of whole clusters also require that an archive has the records.
 
+A recovery did not mention those records, and `--from` claimed that no node had kept any and advised a forced deletion. A node without a replica's state now
+reports its unverified runs, and the result and the refusal count them by node. They are apart from `unverified_next_offset`, which a repair can reach, and
+do not affect the choice of the survivor.
+
 ## The simulator's exemption
 
 After a rollback without a trace, `test/sim` suspected no node until the victim had caught up. The promise needs only one reachable witness.
