@@ -130,6 +130,6 @@ Five recreations and three forced recoveries under load stored no copy and no re
 
 The fault scenario `memory-limit` has 400 clients on nodes with a limit of 423 connections, and failed: an entry session and a direct one to the same node were two connections. Three fixes in turn each left
 it failing, until the opens were counted by their cause. Reads opened a second connection; a standby was opened beside a direct session; and during a freeze `connectAlternatives` opened 130 more in a second. Now a timely entry
-session takes the place of the direct one for calls, direct appends and relays. Two tests that expected the two extra connections now expect none.
+session replaces the direct one for calls, direct appends and relays. Two tests that expected the two extra connections now expect none.
 
 One of about 20 runs then ended in a division by zero in `computeHedgeTime`, which read a flag twice while a dial completed. That race would have crashed a publisher. It has no test of its own, because the window is a few instructions.
