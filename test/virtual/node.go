@@ -39,7 +39,9 @@ type Node struct {
 	ThreadCount int
 	// HasLimitedCPU gives the next process one core for the work of its clients, which otherwise takes no time.
 	HasLimitedCPU bool
-	Disk          *disk.Disk
+	// CPUSlowdown, unless 0, multiplies the time of that work, so that an overload needs fewer calls.
+	CPUSlowdown int
+	Disk        *disk.Disk
 	// Admin and Logs call this node from OperatorHost.
 	Admin weirv1.AdminServiceClient
 	Logs  weirv1.LogServiceClient
@@ -137,7 +139,7 @@ func (n *Node) startProcess(settings config.Node) {
 		Abort: func() { n.handleExit(p, errStopTimeout) },
 	}
 	if n.HasLimitedCPU {
-		host.Cores = new(modelledCore)
+		host.Cores = &modelledCore{slowdown: max(n.CPUSlowdown, 1)}
 	}
 	logger := slog.New(processHandler{Handler: n.logger.Handler(), ended: p.ended})
 	n.goroutines.Go(func() { n.handleExit(p, daemon.RunOnHost(ctx, host, settings, logger)) })

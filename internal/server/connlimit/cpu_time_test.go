@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/server/cpusched"
 )
@@ -25,18 +27,22 @@ func (c *switchedCore) CountIdle() int {
 	return math.MinInt32
 }
 
-func TestSocketIsReadOnlyAfterAGrantAndThenInOneBatch(t *testing.T) {
-	core := new(switchedCore)
+func connectToCore(t *testing.T, core cpusched.Cores) (sender net.Conn, connection *Connection) {
 	limiter := NewListener(listenOnLoopback(t), 1, 1<<20, slog.New(slog.DiscardHandler))
 	limiter.CPU = cpusched.New(core)
 	sender, err := net.Dial("tcp", limiter.Addr().String())
 	require.NoError(t, err)
-	defer sender.Close()
+	t.Cleanup(func() { _ = sender.Close() })
 	accepted, err := limiter.Accept()
 	require.NoError(t, err)
-	defer accepted.Close()
-	connection := accepted.(*Connection)
-	_, err = sender.Write([]byte("first"))
+	t.Cleanup(func() { _ = accepted.Close() })
+	return sender, accepted.(*Connection)
+}
+
+func TestSocketIsReadOnlyAfterAGrantAndThenInOneBatch(t *testing.T) {
+	core := new(switchedCore)
+	sender, connection := connectToCore(t, core)
+	_, err := sender.Write([]byte("first"))
 	require.NoError(t, err)
 	received := make(chan string, 1)
 	go func() {
@@ -56,4 +62,45 @@ func TestSocketIsReadOnlyAfterAGrantAndThenInOneBatch(t *testing.T) {
 	require.GreaterOrEqual(t, connection.QueueDelay(), LongQueueDelay)
 	_, call := connection.BeginCall(t.Context())
 	require.Equal(t, connection.QueueDelay(), call.QueueDelay())
+}
+
+// A client with many calls in progress fills every read, although each call waits only briefly.
+func TestQueueDelayOfACallExcludesTheWaitsBeforeItWasSent(t *testing.T) {
+	core := new(switchedCore)
+	sender, connection := connectToCore(t, core)
+	buffer := make([]byte, connection.computeReadBytes())
+	var reading errgroup.Group
+	reading.Go(func() error {
+		_, err := io.ReadFull(connection, make([]byte, len(buffer)))
+		return err
+	})
+	_, err := sender.Write(buffer)
+	require.NoError(t, err)
+	require.Eventually(t, connection.IsWaitingForCPU, time.Minute, time.Millisecond)
+	time.Sleep(5 * LongQueueDelay)
+	core.isIdle.Store(true)
+	require.NoError(t, reading.Wait())
+
+	sendTime := time.Now()
+	_, err = sender.Write([]byte("call"))
+	require.NoError(t, err)
+	_, err = connection.Read(buffer)
+	require.NoError(t, err)
+	_, call := connection.BeginCall(t.Context())
+	require.LessOrEqual(t, call.QueueDelay(), time.Since(sendTime))
+}
+
+func TestBurstOfReadsLeavesAPublishersConnectionInTheAppendClass(t *testing.T) {
+	_, connection := connectToCore(t, new(switchedCore))
+	connection.isAdmitted.Store(true)
+	classifyAfterCalls := func(callCount int) cpusched.Class {
+		for range callCount {
+			connection.ChargeCall()
+		}
+		return connection.describeWork().Class
+	}
+	require.Equal(t, cpusched.Read, classifyAfterCalls(maxReadStreak+1))
+	connection.RecordAppend()
+	require.Equal(t, cpusched.Append, classifyAfterCalls(readsPerAppend))
+	require.Equal(t, cpusched.Read, classifyAfterCalls(maxReadStreak+1))
 }
