@@ -95,3 +95,9 @@ to be committed. The node therefore replays its entries without writing them, an
 At cluster version 1 the catalog cannot record any of this, and lost nodes keep the version from rising. Deletion then still
 waits for its confirmations, and nodes infer a log's recovery from the removal of all voters but one. Readers get no
 generation, a forced deletion keeps no archive, and two catalog histories are not told apart.
+
+## A successor that starts during a recovery
+
+Erased nodes join again as soon as the catalog is recovered, which is when the operator recovers the other logs. A node that started between a recovery's plan and its commit counted as a returned replica, and the
+command was refused: `TestRecoverySkipsServersThatHaveNotJoined` failed in 2 of 40 runs on a busy machine. Ignoring such a node would be wrong, because it may have inherited a longer store. The node now plans the recovery
+again, with all its checks, as a repeated command would. Then 80 of 80 runs passed. A returned replica is still a refusal.

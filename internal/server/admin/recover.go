@@ -20,6 +20,12 @@ import (
 // recoveryTimeout is how long RecoverLog waits for a node to read its records, and for the survivor to lead.
 const recoveryTimeout = 10 * time.Second
 
+// A recovery is planned again after replanDelay, up to maxReplanCount times, if a successor of a lost node has started.
+const (
+	replanDelay    = 250 * time.Millisecond
+	maxReplanCount = 4
+)
+
 // RecoverLog finds the longest history of a log that cannot continue without loss and, if the request confirms it,
 // makes the replica with that history the only voter.
 func (s *Service) RecoverLog(
@@ -28,11 +34,11 @@ func (s *Service) RecoverLog(
 	if request.Log == catalog.CatalogLogName && s.cluster.Catalog().ClusterID != "" {
 		return s.recoverCatalog(ctx, request)
 	}
-	return s.recoverFromReplica(ctx, request)
+	return s.recoverFromReplica(ctx, request, maxReplanCount)
 }
 
 func (s *Service) recoverFromReplica(
-	ctx context.Context, request *weirv1.RecoverLogRequest,
+	ctx context.Context, request *weirv1.RecoverLogRequest, remainingPlanCount int,
 ) (*weirv1.RecoverLogResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
@@ -44,6 +50,10 @@ func (s *Service) recoverFromReplica(
 	plan, err := s.planRecovery(ctx, state, log, request)
 	if err == nil && request.Confirm {
 		err = s.executeRecovery(ctx, plan)
+		// Erased nodes join again as soon as the catalog is recovered. A new plan considers what they have inherited.
+		if err != nil && plan.hasNewSuccessor && remainingPlanCount > 0 && timer.Wait(ctx, replanDelay) {
+			return s.recoverFromReplica(ctx, request, remainingPlanCount-1)
+		}
 	} else if err == nil {
 		err = s.recordDryRun(ctx, state, plan)
 	}

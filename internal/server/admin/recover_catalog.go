@@ -21,7 +21,7 @@ func (s *Service) recoverCatalog(
 	}
 	response, err := s.recoverCatalogFromCopy(ctx, request)
 	if response == nil && err == nil {
-		response, err = s.recoverFromReplica(ctx, request)
+		response, err = s.recoverFromReplica(ctx, request, maxReplanCount)
 	}
 	if err != nil {
 		return nil, cluster.ConvertError(err)

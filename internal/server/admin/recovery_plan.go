@@ -31,6 +31,8 @@ type recoveryPlan struct {
 	damagedOffset *uint64
 	// isChosen means that the operator has named the survivor's node.
 	isChosen bool
+	// hasNewSuccessor means that recheckPlan has failed only because a node without a replica has started.
+	hasNewSuccessor bool
 	// reachableNodes and unreachableNames divide the nodes that may hold records of the log.
 	reachableNodes   []ids.NodeID
 	unreachableNames []string
@@ -165,16 +167,27 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 	if err := plan.checkNeed(view); err != nil {
 		return err
 	}
-	hasChanged := surveyed.nodes[plan.Survivor.Node()] == nil
+	var changedNodes []ids.NodeID
 	for id := range surveyed.nodes {
 		hosted := log.ReplicaOn(id)
 		isSame := slices.Contains(plan.reachableNodes, id) && view.findLastEntry(hosted) == plan.view.findLastEntry(hosted)
-		hasChanged = hasChanged || (!isSame && !plan.isChosen)
+		if !isSame && !plan.isChosen {
+			changedNodes = append(changedNodes, id)
+		}
 	}
 	lostNodes := slices.DeleteFunc(slices.Collect(maps.Keys(surveyed.errs)), func(id ids.NodeID) bool {
 		return slices.Contains(plan.reachableNodes, id)
 	})
-	if hasChanged || s.cluster.HasReturnedNode(ctx, lostNodes) {
+	// A successor has joined under the name of a replica's node, and has no replica of the log.
+	isSuccessor := func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 }
+	switch {
+	case surveyed.nodes[plan.Survivor.Node()] == nil, len(slices.DeleteFunc(slices.Clone(changedNodes), isSuccessor)) > 0:
+		return errChanged
+	case s.cluster.HasReturnedNode(ctx, slices.DeleteFunc(slices.Clone(lostNodes), isSuccessor)):
+		return errChanged
+	case len(changedNodes) > 0,
+		s.cluster.HasReturnedNode(ctx, slices.DeleteFunc(lostNodes, func(id ids.NodeID) bool { return !isSuccessor(id) })):
+		plan.hasNewSuccessor = true
 		return errChanged
 	}
 	// The last entry tells nothing about a store, and that of a chosen survivor may advance.
