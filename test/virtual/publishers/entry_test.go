@@ -160,7 +160,8 @@ func TestOccasionalReaderKeepsItsConnection(t *testing.T) {
 		c.CreateLogs(1, testLog)
 		addIdleClients(t, c)
 		var meter trafficMeter
-		publisher := c.NewClient(publisherHost, meter.newDialer(c))
+		// An entry node that leads the log would serve the reads on its own connection.
+		publisher := newClientOf(c, c.ListOthers(c.FindLeader(testLog))[0], meter.newDialer(c))
 		for range 4 {
 			_, err := publisher.Append(t.Context(), testLog, client.Record{})
 			require.NoError(t, err)
