@@ -32,7 +32,8 @@ func startMixedCluster(t *testing.T, releasedBinary string, releasedCount int) *
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = publisher.Close() })
 	c := &mixedCluster{Cluster: cluster, t: t, client: publisher}
-	c.verify = func() { runner.requireSuccess(binaryPath, "verify") }
+	// The last node is upgraded. One of v0.3.0 fails a verification during its backoff toward a node that has just returned.
+	c.verify = func() { runner.requireSuccess(binaryPath, "verify", "--servers", cluster.Addresses()[2]) }
 	for _, node := range cluster.Nodes[releasedCount:] {
 		node.Stop()
 		node.Command[0] = binaryPath

@@ -197,7 +197,16 @@ func checkCounts(t *testing.T, store objectstore.Store) {
 	}
 	// The repeated Put reads the object.
 	expected := objectstore.Counts{PutRequests: 2, GetRequests: 3, ListRequests: 1, DeleteRequests: 1, WrittenBytes: 7, ReadBytes: 15}
-	require.Equal(t, expected, store.Counts())
+	actual := store.Counts()
+	if actual.FailedRequests == 0 {
+		require.Equal(t, expected, actual)
+		return
+	}
+	// A real server can fail a request, which is then repeated. Both attempts must count.
+	sumRequests := func(c objectstore.Counts) int64 {
+		return c.PutRequests + c.GetRequests + c.ListRequests + c.DeleteRequests
+	}
+	require.GreaterOrEqual(t, sumRequests(actual), sumRequests(expected)+actual.FailedRequests)
 }
 
 func checkIdentity(t *testing.T, store objectstore.Store) {
