@@ -95,6 +95,13 @@ These held:
 The gap alone now refuses the offsets in the older tests of recovery generations. `TestOffsetThatAnUncommittedRecordOfTheSurvivorSharesIsRefused` has a case without one,
 and fails if the client sends no generation.
 
+## The seeded checker and former-offsets
+
+Seed 1000049 failed in about one run of four: a restore at cluster version 3 used offsets again, and the consumer with a plain offset skipped records. That is
+former-offsets, which a node of v0.3.0 makes unavoidable, and which the check of unique offsets already left out. The client's generation usually hides it, but not
+once another reader of the same client has seen the recovery. The check of continuations now leaves out exactly that case: a recovery below version 4 lies between the
+two records, and the skipped one has an offset that the consumer had already passed.
+
 ## What remains
 
 - A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.

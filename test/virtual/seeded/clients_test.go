@@ -43,7 +43,7 @@ func (s *scenario) startClients(seed uint64) (stopClients func()) {
 			}
 		})
 	}
-	s.startCrowd(ctx, seed, &calls)
+	s.startManyPublishers(ctx, seed, &calls)
 	for index, host := range clientHosts {
 		goClient := s.NewClient(host, client.WithRequestTimeout(requestTimeout))
 		writer := s.history.AddWriter(valueBytes, true)
@@ -53,7 +53,8 @@ func (s *scenario) startClients(seed uint64) (stopClients func()) {
 				s.submitAppend(goClient, writer, log, false, &calls)
 			}
 		})
-		c := &consumer{scenario: s, client: goClient, log: s.logs[index], lastID: history.InvalidID, isTrimmed: map[uint64]bool{}}
+		c := &consumer{scenario: s, client: goClient, log: s.logs[index], isTrimmed: map[uint64]bool{}}
+		c.lastRecord.ID = history.InvalidID
 		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
 		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
 		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })

@@ -16,8 +16,8 @@ type consumer struct {
 	log    *logState
 	// nextOffset follows the last record that readNewRecords has received.
 	nextOffset atomic.Uint64
-	// lastID is that record, or history.InvalidID after an error that made readNewRecords start again.
-	lastID history.ID
+	// lastRecord is that record. Its ID is history.InvalidID after an error that made readNewRecords start again.
+	lastRecord history.Observation
 	// isTrimmed tells for each first offset whether retention is its cause.
 	isTrimmed map[uint64]bool
 }

@@ -12,19 +12,18 @@ import (
 // continuation is two records that a consumer with a plain offset has received in succession, with no refusal between.
 // The consumer keeps running while its log is recreated, recovered or restored.
 type continuation struct {
-	previousID history.ID
-	next       history.Observation
+	previous, next history.Observation
 }
 
 func (c *consumer) recordContinuation(records []client.StoredRecord, err error) {
 	if err != nil && !errors.Is(err, client.ErrTimeout) {
-		c.lastID = history.InvalidID
+		c.lastRecord.ID = history.InvalidID
 	}
 	if observations := c.identifyRecords(records); len(observations) > 0 {
-		if c.lastID != history.InvalidID {
-			c.log.continuations = append(c.log.continuations, continuation{previousID: c.lastID, next: observations[0]})
+		if c.lastRecord.ID != history.InvalidID {
+			c.log.continuations = append(c.log.continuations, continuation{previous: c.lastRecord, next: observations[0]})
 		}
-		c.lastID = observations[len(observations)-1].ID
+		c.lastRecord = observations[len(observations)-1]
 	}
 }
 
@@ -32,7 +31,7 @@ func (c *consumer) recordContinuation(records []client.StoredRecord, err error) 
 func (s *scenario) checkContinuations(log *logState, period endedPeriod) {
 	for _, step := range log.continuations {
 		index := period.CountRecordsBelow(step.next.Offset)
-		if id, _ := period.FindID(step.next.Offset); id != step.next.ID || index == 0 || period.IDs[index-1] == step.previousID {
+		if id, _ := period.FindID(step.next.Offset); id != step.next.ID || index == 0 || period.IDs[index-1] == step.previous.ID {
 			continue
 		}
 		// A recovery also keeps its survivor's uncommitted records, at offsets that the lost majority may have used.
@@ -41,8 +40,12 @@ func (s *scenario) checkContinuations(log *logState, period endedPeriod) {
 			s.t.Logf("known bug uncommitted-offsets: the consumer has skipped append=%+v", *skipped)
 			continue
 		}
+		if period.GetOffset(index-1) <= step.previous.Offset && log.hasVersion3RecoveryBetween(log.appends[step.previous.ID], skipped) {
+			s.t.Logf("known bug former-offsets: the consumer has skipped append=%+v", *skipped)
+			continue
+		}
 		require.NotEqual(s.t, history.Acknowledged, skipped.Outcome, "the consumer has skipped append=%+v after append=%+v",
-			*skipped, *log.appends[step.previousID])
+			*skipped, *log.appends[step.previous.ID])
 	}
 }
 

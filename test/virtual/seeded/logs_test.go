@@ -32,8 +32,8 @@ type logState struct {
 	probeWriter        *history.Writer
 	// recoveryCalls has the times of the requests for a forced recovery.
 	recoveryCalls []history.Period
-	// mayReuseOffsets means that one of them may have run below cluster version 4. That is the bug former-offsets.
-	mayReuseOffsets bool
+	// version3RecoveryCalls has those that may have run below cluster version 4, which uses offsets again (former-offsets).
+	version3RecoveryCalls []history.Period
 
 	appendsMutex sync.Mutex
 	appends      map[history.ID]*history.Append

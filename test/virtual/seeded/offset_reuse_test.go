@@ -12,16 +12,26 @@ import (
 func (s *scenario) recordRecoveryCall(logName string, startTime time.Duration) {
 	for _, log := range s.logs {
 		if log.name == logName {
-			log.recoveryCalls = append(log.recoveryCalls, history.Period{StartTime: startTime, EndTime: s.getTime()})
-			log.mayReuseOffsets = log.mayReuseOffsets || (s.upgrade != nil && !s.upgrade.hasSeenVersion4)
+			call := history.Period{StartTime: startTime, EndTime: s.getTime()}
+			log.recoveryCalls = append(log.recoveryCalls, call)
+			if s.upgrade != nil && !s.upgrade.hasSeenVersion4 {
+				log.version3RecoveryCalls = append(log.version3RecoveryCalls, call)
+			}
 		}
 	}
+}
+
+// hasVersion3RecoveryBetween reports whether a recovery below cluster version 4 separates two appends.
+func (log *logState) hasVersion3RecoveryBetween(earlier, later *history.Append) bool {
+	return slices.ContainsFunc(log.version3RecoveryCalls, func(call history.Period) bool {
+		return earlier.StartTime <= call.EndTime && call.StartTime <= later.EndTime
+	})
 }
 
 // checkOffsetsAreUnique requires that no two appends to the logs of one name were acknowledged with the same offset, also
 // across recoveries, restores and deletions.
 func (s *scenario) checkOffsetsAreUnique(log *logState) {
-	if log.mayReuseOffsets {
+	if len(log.version3RecoveryCalls) > 0 {
 		return
 	}
 	appendsByOffset := map[uint64]*history.Append{}

@@ -23,7 +23,7 @@ import (
 const (
 	firstUpgradeSeed = 1_000_000
 	// upgradeStream numbers the upgrade's random source.
-	upgradeStream = crowdStream + 1
+	upgradeStream = manyPublishersStream + 1
 	// segmentAppendCount is about the number of appends that fill a segment of 64 KiB.
 	segmentAppendCount = 350
 )

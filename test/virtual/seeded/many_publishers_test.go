@@ -11,18 +11,18 @@ import (
 )
 
 const (
-	// crowdInterval is the mean pause between the appends of all publishers of a crowd together.
-	crowdInterval = 40 * time.Millisecond
-	// crowdStream numbers the crowd's random source, apart from those of the actions.
-	crowdStream = 1 << 32
+	// manyPublishersInterval is the mean pause between the appends of all those publishers together.
+	manyPublishersInterval = 40 * time.Millisecond
+	// manyPublishersStream numbers their random source, apart from those of the actions.
+	manyPublishersStream = 1 << 32
 )
 
-// startCrowd starts so many publishers, in half of the seeds, that they and the other Go clients use entry nodes. Most
+// startManyPublishers starts so many publishers, in half of the seeds, that they and the other Go clients use entry nodes. Most
 // of their appends have a key and overlap no other, and so have no sequence number.
-func (s *scenario) startCrowd(ctx context.Context, seed uint64, calls *sync.WaitGroup) {
-	random := rand.New(rand.NewPCG(seed, crowdStream))
+func (s *scenario) startManyPublishers(ctx context.Context, seed uint64, calls *sync.WaitGroup) {
+	random := rand.New(rand.NewPCG(seed, manyPublishersStream))
 	publisherCount := drawElement(random, 0, 0, 0, 150, 200, 400)
-	s.logEvent("starts a crowd", "publisher_count", publisherCount)
+	s.logEvent("starts many publishers", "publisher_count", publisherCount)
 	for range publisherCount {
 		// A publisher with the low rate also has direct sessions.
 		directRate := drawElement(random, 0.01, client.DefaultDirectRate, client.DefaultDirectRate)
@@ -34,9 +34,9 @@ func (s *scenario) startCrowd(ctx context.Context, seed uint64, calls *sync.Wait
 				log := drawElement(own, s.logs...)
 				for range drawElement(own, 1, 1, 1, 2, maxBurstLength) {
 					s.submitAppend(publisher, writer, log, own.IntN(4) > 0, calls)
-					time.Sleep(drawElement(own, 0, time.Millisecond, crowdInterval))
+					time.Sleep(drawElement(own, 0, time.Millisecond, manyPublishersInterval))
 				}
-				isRunning = timer.Wait(ctx, drawDuration(own, 0, 2*time.Duration(publisherCount)*crowdInterval))
+				isRunning = timer.Wait(ctx, drawDuration(own, 0, 2*time.Duration(publisherCount)*manyPublishersInterval))
 			}
 		})
 	}
