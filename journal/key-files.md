@@ -149,7 +149,8 @@ so failed the run's check of its own workload. Other tests cut the power before 
 that were put into the code by hand.
 
 - Failing each operation found that `vfs.CreateDirectory`, if it is repeated after a failure, does not sync a parent that the first call
-  created. A power loss then took all files. A set therefore creates only its own directory.
+  created. A power loss then took all files. A set therefore creates only its own directory. The data directory had the same fault, and
+  `vfs.CreateRootDirectory` now syncs all its ancestors before the first start.
 - Damage is known only in memory. After a restart, the small files that repair a large one look redundant. So no file is removed before the
   files that cover it have been read in full.
 

@@ -32,14 +32,16 @@ type Directory struct {
 
 // Open creates the directory at path if necessary, and locks it.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
-	_, err := fileSystem.Stat(path)
+	// The lock file is created once the directory is durable.
+	lockPath := filepath.Join(path, lockFileName)
+	_, err := fileSystem.Stat(lockPath)
 	if err != nil {
-		err = vfs.CreateDirectory(fileSystem, path)
+		err = vfs.CreateRootDirectory(fileSystem, path)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lock, err := fileSystem.Lock(filepath.Join(path, lockFileName))
+	lock, err := fileSystem.Lock(lockPath)
 	if errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("data directory %q is in use by another process", path)
 	} else if err != nil {

@@ -57,3 +57,14 @@ func TestEveryFlippedBitAndTruncationOfTheIdentityIsCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryThatAnInterruptedStartHasCreatedBecomesDurable(t *testing.T) {
+	for _, unsyncedPath := range []string{"/volume", "/volume/weir", "/volume/weir/n1"} {
+		fileSystem := vfs.NewMemFS()
+		require.NoError(t, fileSystem.MkdirAll(unsyncedPath))
+		_, err := Open(fileSystem, "/volume/weir/n1")
+		require.NoError(t, err)
+		_, err = fileSystem.CrashClone(nil).Stat("/volume/weir/n1")
+		require.NoError(t, err, "unsyncedPath=%s", unsyncedPath)
+	}
+}

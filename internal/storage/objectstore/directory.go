@@ -44,7 +44,7 @@ func newDirectoryBackend(directory string, options Options) (*directoryBackend, 
 		temporaryDirectory: filepath.Join(directory, temporaryDirectoryName),
 	}
 	if options.Access == Create {
-		if err := vfs.CreateDirectory(options.FileSystem, backend.objectDirectory); err != nil {
+		if err := vfs.CreateRootDirectory(options.FileSystem, backend.objectDirectory); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"syscall"
 )
@@ -183,4 +184,22 @@ func CreateDirectory(fileSystem FS, directory string) error {
 		return err
 	}
 	return fileSystem.SyncDirectory(parent)
+}
+
+// CreateRootDirectory is CreateDirectory for a path that a user has chosen. It also syncs the ancestors that exist, because
+// an interrupted call or another program may have created them without a sync. It omits those that the process cannot
+// read or sync, in which it has created nothing.
+func CreateRootDirectory(fileSystem FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); err != nil {
+		if err := CreateDirectory(fileSystem, directory); err != nil {
+			return err
+		}
+	}
+	for directory = filepath.Clean(directory); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		err := fileSystem.SyncDirectory(filepath.Dir(directory))
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
 }
