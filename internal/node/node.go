@@ -20,8 +20,10 @@ import (
 	"github.com/saltmarsh/weir/internal/node/memory"
 	"github.com/saltmarsh/weir/internal/node/reader"
 	"github.com/saltmarsh/weir/internal/node/shard"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -63,6 +65,8 @@ type Node struct {
 	monitor    atomic.Pointer[liveness.Monitor]
 	// suspicionTimes maps the ID of a peer to the time.Time from which it is suspected.
 	suspicionTimes sync.Map
+	transfers      *transfer.Endpoint
+	fetcher        *fetcher.Fetcher
 	snapshots      *snapshot.Manager
 	metrics        *metrics
 	// recoveryWriteRate sums the write rates of the recovering logs between two calls of reportRecoveryProgress.
@@ -242,12 +246,15 @@ func (n *Node) start() {
 		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.takeHealthReport,
 		OnHealth: n.publishHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
+	n.transfers = n.newTransferEndpoint()
+	n.fetcher = n.newFetcher()
 	n.snapshots = snapshot.New(snapshot.Config{
-		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth,
-		Node: n.config.NodeID, Scheduler: n.disk, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
+		Endpoint: n.transfers, Fetcher: n.fetcher, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer,
+		Node: n.config.NodeID, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
 		EncodeNewerCatalog: n.config.EncodeNewerCatalog,
 	})
 	n.connectShards()
+	n.transfers.Start()
 	n.background.Go(n.RunLoop)
 	n.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorLinks)
@@ -278,6 +285,7 @@ func (n *Node) Close() error {
 		// An install waits for an answer from a shard, which only the engine's stop can replace.
 		n.engine.Stop()
 		n.snapshots.Close()
+		n.transfers.Close()
 		engineErr := n.engine.Close()
 		n.background.Wait()
 		n.closeErr = errors.Join(engineErr, n.wal.Close())

@@ -172,7 +172,7 @@ func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.
 	sources := make([]repair.Source, len(peers))
 	for index := range peers {
 		sources[index] = func(from store.Position) (store.Chunk, error) {
-			return n.snapshots.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)
+			return n.fetcher.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)
 		}
 	}
 	return sources

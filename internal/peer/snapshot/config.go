@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
-	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/engine"
-	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -20,7 +19,6 @@ type Store interface {
 	Snapshot(log ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error)
 	Status(log ids.LogID) (engine.Status, error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
-	ExportUnapplied(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ImportPosition(log ids.LogID) (store.Position, error)
 	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
@@ -32,23 +30,18 @@ type Store interface {
 
 // Config configures a Manager.
 type Config struct {
-	Node      ids.NodeID
-	Transport *transport.Transport
+	Node     ids.NodeID
+	Endpoint *transfer.Endpoint
+	Fetcher  *fetcher.Fetcher
 	// Store is the node's *engine.Engine.
 	Store Store
 	// PeerStatus is liveness.Monitor.Peer.
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
-	// GetHealth returns the verdict on a peer.
-	GetHealth func(node ids.NodeID) health.Report
-	// Scheduler is that of Store's disk. It paces both ends of a transfer.
-	Scheduler *iosched.Scheduler
 	// GetMoveRateLimit returns the bytes per second by which the moves from this node may together gain on the writers
 	// of their logs, or 0 for no limit.
 	GetMoveRateLimit func() float64
 	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
 	EncodeNewerCatalog func(historyID, version uint64) []byte
-	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
-	ProgressTimeout time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

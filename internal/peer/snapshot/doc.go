@@ -7,21 +7,16 @@
 // second, and the receiver asks again, the same source or another. No restart, partition or change of
 // leader therefore discards verified bytes. The source follows the moving end of its stream. Once the
 // remainder is small it fixes a checkpoint, sends the bytes up to it and then the checkpoint, which the
-// receiver installs. Transfers time out on lack of progress, never on duration.
-//
-// A chunk is 1/256 of the transfer, from 128 KiB to 4 MiB, because an interruption loses about one. Each end hashes it
-// once, and the transport adds no checksum to it. The source reads it with direct I/O into the buffer that it sends,
-// and the receiver writes it with direct I/O from the buffer that it received it in.
+// receiver installs. Package transfer carries the requests and the chunks.
 //
 // # Scheduling
 //
-// A fixed number of recoveries transfer at once, in turns, over pooled streams. A recovery gives up its
+// A fixed number of recoveries transfer at once, in turns. A recovery gives up its
 // transfer slot before it installs, so thousands of small recoveries wait for the same fsyncs. Urgent
 // recoveries have their own slots. The disk scheduler of each end paces the reads and writes of the others.
 //
 // # Goroutines
 //
-// Each recovery and each accepted stream has one goroutine, and a second for its pipeline while it transfers. One
-// more watches the sources. At most one goroutine imports into a log at a time. Manager.mutex guards all shared state
+// Each recovery has one goroutine. At most one goroutine imports into a log at a time. Manager.mutex guards all shared state
 // and is never held across I/O, so shards may call StartRecovery, CancelRecovery and Progress from their event loops.
 package snapshot

@@ -19,7 +19,9 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -47,6 +49,9 @@ type testNode struct {
 	engine    *engine.Engine
 	wal       *wal.WAL
 	transport *transport.Transport
+	scheduler *iosched.Scheduler
+	endpoint  *transfer.Endpoint
+	fetcher   *fetcher.Fetcher
 	suspected atomic.Uint32 // one node ID
 	closeNode func()
 
@@ -57,10 +62,21 @@ type testNode struct {
 
 // nodeSetup holds the parameters of a testNode. Options may change the Config, whose Store is the engine.
 type nodeSetup struct {
-	fileSystem vfs.FS
-	directory  string
-	logCount   int
-	options    []func(*Config)
+	fileSystem      vfs.FS
+	directory       string
+	logCount        int
+	options         []func(*Config)
+	progressTimeout time.Duration
+}
+
+// fetcherStore makes the fetcher export from the Store that the options have set.
+type fetcherStore struct {
+	*engine.Engine
+	exporter Store
+}
+
+func (s fetcherStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	return s.exporter.Export(log, from, buffer)
 }
 
 func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
@@ -95,15 +111,23 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		Node: id, Listener: listener, Handler: n, DurablePosition: n.wal.DurablePosition, Logger: logger,
 	})
 	require.NoError(t, err)
-	config := Config{Node: id, Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus,
-		GetHealth: func(ids.NodeID) health.Report { return health.Report{} }, Scheduler: iosched.New(), Logger: logger}
+	n.scheduler = iosched.New()
+	n.endpoint = transfer.New(transfer.Config{
+		Transport: n.transport, PeerStatus: n.getPeerStatus, Scheduler: n.scheduler, ProgressTimeout: setup.progressTimeout,
+		GetHealth: func(ids.NodeID) health.Report { return health.Report{} }, Logger: logger,
+	})
+	config := Config{Node: id, Endpoint: n.endpoint, Store: n.engine, PeerStatus: n.getPeerStatus, Logger: logger}
 	for _, option := range setup.options {
 		option(&config)
 	}
+	n.fetcher = fetcher.New(fetcher.Config{Endpoint: n.endpoint, Store: fetcherStore{n.engine, config.Store}, Scheduler: n.scheduler})
+	config.Fetcher = n.fetcher
 	n.Manager = New(config)
+	n.endpoint.Start()
 	n.closeNode = sync.OnceFunc(func() {
 		n.transport.Close()
 		n.Close()
+		n.endpoint.Close()
 		require.NoError(t, n.engine.Close())
 		require.NoError(t, n.wal.Close())
 	})

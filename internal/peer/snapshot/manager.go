@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
@@ -22,13 +23,10 @@ const (
 	transferSlotCount = 16
 	// installLimitBytes limits the checkpoints that wait for their installation.
 	installLimitBytes   = 32 << 20
-	supervisionInterval = 100 * time.Millisecond
+	measurementInterval = 100 * time.Millisecond
 )
 
-var (
-	errInterrupted     = errors.New("recovery was cancelled or became urgent")
-	errSourceSuspected = errors.New("source is suspected")
-)
+var errInterrupted = errors.New("recovery was cancelled or became urgent")
 
 // Manager serves snapshots to peers and pulls snapshots for this node's replicas.
 type Manager struct {
@@ -39,17 +37,14 @@ type Manager struct {
 	warnings   rate.Sometimes
 	startTime  time.Time
 
-	streams                  streamPool
 	sentBytes, receivedBytes atomic.Uint64
 	slots, urgentSlots       *semaphore.Weighted
 	installBytes             *semaphore.Weighted
 	moveLimiter              *rate.Limiter
 	installedCount           atomic.Uint64
-	pipelineCount, pullCount atomic.Int64
 
 	mutex      sync.Mutex
 	recoveries map[ids.LogID]*recovery
-	sources    map[ids.NodeID]*sourceNode
 	// importedBytes is the part of receivedBytes that the store accepted, most recently at importTime.
 	importedBytes uint64
 	importTime    time.Duration
@@ -57,25 +52,23 @@ type Manager struct {
 	totalTransfer rateMeter
 }
 
-// New starts a Manager, which becomes the only acceptor of the transport's streams.
+// New starts a Manager, before config.Endpoint.
 func New(config Config) *Manager {
-	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, 3*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Manager{
 		config:       config,
 		startTime:    time.Now(),
 		warnings:     rate.Sometimes{First: 1, Interval: 10 * time.Second},
-		streams:      streamPool{transport: config.Transport},
 		slots:        semaphore.NewWeighted(transferSlotCount),
 		urgentSlots:  semaphore.NewWeighted(transferSlotCount),
 		installBytes: semaphore.NewWeighted(installLimitBytes),
-		moveLimiter:  rate.NewLimiter(rate.Inf, minChunkBytes),
+		moveLimiter:  rate.NewLimiter(rate.Inf, transfer.MinChunkBytes),
 		recoveries:   make(map[ids.LogID]*recovery),
-		sources:      make(map[ids.NodeID]*sourceNode),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.goroutines.Go(m.acceptStreams)
-	m.goroutines.Go(m.superviseTransfers)
+	config.Endpoint.SetHandler(transfer.RequestPull, m.servePull)
+	config.Endpoint.SetHandler(transfer.RequestCatalog, m.serveCatalog)
+	m.goroutines.Go(m.measureUntilClosed)
 	return m
 }
 
@@ -154,36 +147,22 @@ func (m *Manager) Stats() Stats {
 	}
 }
 
-// Close stops all transfers and waits until none uses the store.
+// Close stops all recoveries and waits until none uses the store.
 func (m *Manager) Close() {
 	m.mutex.Lock()
 	m.cancel()
 	m.mutex.Unlock()
 	m.goroutines.Wait()
-	m.streams.closeIdle(func(idleStream) bool { return true })
 }
 
-// superviseTransfers aborts transfers from suspected sources and expires idle streams.
-func (m *Manager) superviseTransfers() {
+func (m *Manager) measureUntilClosed() {
 	for {
 		select {
-		case <-timer.AfterAligned(supervisionInterval):
+		case <-timer.AfterAligned(measurementInterval):
 		case <-m.ctx.Done():
 			return
 		}
-		m.interruptSuspectedTransfers()
 		m.measureTotalRate()
-		m.streams.closeIdle(func(s idleStream) bool { return time.Since(s.since) > streamIdleTimeout })
-	}
-}
-
-func (m *Manager) interruptSuspectedTransfers() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, r := range m.recoveries {
-		if r.activeSource != 0 && m.config.PeerStatus(r.activeSource).IsSuspected() {
-			r.interrupt(errSourceSuspected)
-		}
 	}
 }
 

@@ -20,7 +20,7 @@ func (p *servedPull) isMove(configuration raft.Configuration) bool {
 	config := &p.manager.config
 	needsTransfer := func(voter ids.ReplicaID) bool {
 		node := voter.Node()
-		return node == p.stream.Peer() || (node != config.Node && !config.PeerStatus(node).Alive)
+		return node == p.peer || (node != config.Node && !config.PeerStatus(node).Alive)
 	}
 	voters := slices.Concat(configuration.Voters, configuration.OutgoingVoters)
 	return !p.request.Urgent && len(configuration.Voters) > 1 && !slices.ContainsFunc(voters, needsTransfer)
@@ -60,5 +60,5 @@ func (p *movePacer) recordChunk(chunk *store.Chunk, bytesPerSecond float64) {
 func (p *servedPull) waitForPacer() error {
 	ctx, cancel := context.WithDeadline(context.Background(), p.pacer.nextChunkTime)
 	defer cancel()
-	return p.waitWithReplies(ctx.Done())
+	return p.response.Wait(ctx.Done())
 }

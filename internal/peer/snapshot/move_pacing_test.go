@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -60,10 +61,10 @@ func TestPacedMoveGainsOnFasterWriters(t *testing.T) {
 	const gapBytes, bytesPerSecond = 20 << 20, 1 << 20
 	for _, writeRate := range []float64{0, 30 * bytesPerSecond} {
 		synctest.Test(t, func(t *testing.T) {
-			pacer := movePacer{limiter: rate.NewLimiter(rate.Inf, minChunkBytes)}
-			chunk := store.Chunk{Frames: make([]byte, chunkBytes), SourceEnd: gapBytes}
+			pacer := movePacer{limiter: rate.NewLimiter(rate.Inf, transfer.MinChunkBytes)}
+			chunk := store.Chunk{Frames: make([]byte, transfer.ChunkBytes), SourceEnd: gapBytes}
 			startTime := time.Now()
-			for position := uint64(0); position < chunk.SourceEnd; position += chunkBytes {
+			for position := uint64(0); position < chunk.SourceEnd; position += transfer.ChunkBytes {
 				time.Sleep(time.Until(pacer.nextChunkTime))
 				chunk.SourceEnd = gapBytes + uint64(writeRate*time.Since(startTime).Seconds())
 				pacer.recordChunk(&chunk, bytesPerSecond)

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -98,11 +99,12 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	}
 	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
 	defer releaseSlot()
-	source, request := r.claimSource()
-	if source == 0 {
+	claim, request := r.claimSource()
+	if claim == nil {
 		return errNoSource
 	}
-	checkpoint, err := r.transferChunks(ctx, source, request)
+	source := claim.Node
+	checkpoint, err := r.transferChunks(ctx, claim, request)
 	if checkpoint != nil {
 		weight := min(int64(len(checkpoint.Sequencer))+installOverheadBytes, installLimitBytes)
 		err = m.installBytes.Acquire(ctx, weight)
@@ -129,12 +131,13 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 // transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
 // bytes cover, or nil if the turn ended first.
 func (r *recovery) transferChunks(
-	ctx context.Context, source ids.NodeID, request Request,
+	ctx context.Context, claim *transfer.Claim, request Request,
 ) (checkpoint *checkpoint.Checkpoint, err error) {
+	source := claim.Node
 	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < timeSlice; {
 		checkpoint, err = r.pullOnce(ctx, source)
 	}
-	r.releaseSource(errors.Is(err, errStreamFailed) && ctx.Err() == nil)
+	r.releaseSource(claim, errors.Is(err, transfer.ErrStreamFailed) && ctx.Err() == nil)
 	// Only a divergence from the leader discards progress, so that one damaged follower cannot cause it.
 	if errors.Is(err, store.ErrDiverged) && source == request.Leader {
 		err = errors.Join(err, r.manager.config.Store.DiscardImport(request.Log))
@@ -145,7 +148,7 @@ func (r *recovery) transferChunks(
 func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint.Checkpoint, error) {
 	m := r.manager
 	m.mutex.Lock()
-	request := pullRequest{
+	request := transfer.PullRequest{
 		Urgent: r.request.Urgent, Log: r.request.Log, TargetIndex: r.request.TargetIndex,
 		ReceivedBytes: r.meter.receivedBytes,
 	}
@@ -215,7 +218,7 @@ func (r *recovery) checkSourcesSupply(
 ) error {
 	sources := append([]ids.NodeID{source}, request.Sources...)
 	for from.Byte < endByte {
-		chunk, err := r.manager.fetchAppliedChunk(ctx, request.Log, sources, from)
+		chunk, err := r.manager.config.Fetcher.FetchAppliedChunk(ctx, request.Log, sources, from)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -26,7 +27,7 @@ func TestReceiverPullsOnlyMissingBytesFromFollower(t *testing.T) {
 	writer.appendRecords(100, 1024, leader, follower, receiver)
 	presentBytes := receiver.getStoredBytes(t, testLog)
 	writer.appendRecords(100, largeValueBytes, leader, follower)
-	writer.appendRecords(1, 2*chunkBytes, leader, follower)
+	writer.appendRecords(1, 2*transfer.ChunkBytes, leader, follower)
 
 	receiver.requestRecovery(testLog, writer.index)
 	receiver.waitUntilRecovered(t)
@@ -159,7 +160,7 @@ func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
 	leader := startNode(t, leaderID, nodeSetup{
 		options: []func(*Config){func(c *Config) { gated.Store, c.Store = c.Store, gated }},
 	})
-	receiver := startNode(t, receiverID, nodeSetup{options: withProgressTimeout(time.Hour)})
+	receiver := startNode(t, receiverID, nodeSetup{progressTimeout: time.Hour})
 	connectNodes(leader, receiver)
 	writer := newLogWriter(testLog)
 	writer.appendRecords(200, largeValueBytes, leader)
@@ -173,7 +174,7 @@ func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
 	writer.appendRecords(60, largeValueBytes, leader)
 	writer.applyPayloads([][]byte{sequencer.EncodeTrim(250)}, leader)
 	waitUntil(t, "the source has removed its first segment", func() bool {
-		chunk, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+		chunk, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, transfer.ChunkBytes))
 		return err == nil && chunk.Start.Byte > 0
 	})
 	close(gated.gate)
@@ -213,7 +214,7 @@ func TestImportedBytesOfAnotherHistoryAreDiscarded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			leader, follower, receiver := startCluster(t, nodeSetup{})
 			newLogWriter(testLog).appendRecords(recordCount, 500, follower)
-			chunk, err := follower.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+			chunk, err := follower.engine.Export(testLog, store.Position{}, make([]byte, 0, transfer.ChunkBytes))
 			require.NoError(t, err)
 			_, err = receiver.engine.Import(t.Context(), testLog, chunk)
 			require.NoError(t, err)
@@ -247,10 +248,6 @@ func (s *hungStore) Export(log ids.LogID, from store.Position, buffer []byte) (s
 
 func (s *hungStore) wrapStore(c *Config) { s.Store, c.Store = c.Store, s }
 
-func withProgressTimeout(timeout time.Duration) []func(*Config) {
-	return []func(*Config){func(c *Config) { c.ProgressTimeout = timeout }}
-}
-
 func TestHungSourceIsAbandoned(t *testing.T) {
 	for name, progressTimeout := range map[string]time.Duration{
 		"by timeout": 200 * time.Millisecond, "by suspicion": time.Hour,
@@ -259,7 +256,7 @@ func TestHungSourceIsAbandoned(t *testing.T) {
 			hung := &hungStore{ctx: t.Context()}
 			leader := startNode(t, leaderID, nodeSetup{})
 			follower := startNode(t, followerID, nodeSetup{options: []func(*Config){hung.wrapStore}})
-			receiver := startNode(t, receiverID, nodeSetup{options: withProgressTimeout(progressTimeout)})
+			receiver := startNode(t, receiverID, nodeSetup{progressTimeout: progressTimeout})
 			connectNodes(leader, follower, receiver)
 			newLogWriter(testLog).appendRecords(10, 1024, leader, follower)
 
@@ -279,7 +276,7 @@ func TestUrgentRecoveryPassesTheQueue(t *testing.T) {
 	const urgentLog = testLog + transferSlotCount
 	hung := &hungStore{ctx: t.Context(), exemptLog: urgentLog}
 	leader := startNode(t, leaderID, nodeSetup{logCount: logCount, options: []func(*Config){hung.wrapStore}})
-	receiver := startNode(t, receiverID, nodeSetup{logCount: logCount, options: withProgressTimeout(time.Hour)})
+	receiver := startNode(t, receiverID, nodeSetup{logCount: logCount, progressTimeout: time.Hour})
 	connectNodes(leader, receiver)
 	request := Request{TargetIndex: 1, Leader: leaderID, Sources: []ids.NodeID{leaderID}}
 	for request.Log = testLog; request.Log < urgentLog; request.Log++ {
@@ -298,15 +295,15 @@ func TestUrgentRecoveryPassesTheQueue(t *testing.T) {
 }
 
 func TestWaitForSourceDiskIsNotTimeout(t *testing.T) {
-	shortTimeout := withProgressTimeout(400 * time.Millisecond)
-	leader := startNode(t, leaderID, nodeSetup{options: shortTimeout})
-	receiver := startNode(t, receiverID, nodeSetup{options: shortTimeout})
+	const shortTimeout = 400 * time.Millisecond
+	leader := startNode(t, leaderID, nodeSetup{progressTimeout: shortTimeout})
+	receiver := startNode(t, receiverID, nodeSetup{progressTimeout: shortTimeout})
 	connectNodes(leader, receiver)
 	writer := newLogWriter(testLog)
 	writer.appendRecords(10, largeValueBytes, leader)
 	// One request spends the minimum share, and another fills the window.
-	leader.config.Scheduler.Submit(iosched.Snapshot, 128<<20).Finish()
-	earlier := leader.config.Scheduler.Submit(iosched.Snapshot, 128<<20)
+	leader.scheduler.Submit(iosched.Snapshot, 128<<20).Finish()
+	earlier := leader.scheduler.Submit(iosched.Snapshot, 128<<20)
 
 	receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Sources: []ids.NodeID{leaderID}})
 	require.Never(t, func() bool {
@@ -321,14 +318,14 @@ func TestWaitForSourceDiskIsNotTimeout(t *testing.T) {
 func TestFetchChunkFallsBackToNextSource(t *testing.T) {
 	leader, _, receiver := startCluster(t, nodeSetup{})
 	newLogWriter(testLog).appendRecords(10, 1024, leader)
-	expected, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+	expected, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, transfer.ChunkBytes))
 	require.NoError(t, err)
 
 	sources := []ids.NodeID{followerID, leaderID}
-	actual, err := receiver.FetchChunk(t.Context(), testLog, sources, store.Position{})
+	actual, err := receiver.fetcher.FetchChunk(t.Context(), testLog, sources, store.Position{})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-	_, err = receiver.FetchChunk(t.Context(), testLog+1, sources, store.Position{})
+	_, err = receiver.fetcher.FetchChunk(t.Context(), testLog+1, sources, store.Position{})
 	require.ErrorContains(t, err, "not open")
 }
 
@@ -339,10 +336,10 @@ func TestUnappliedFramesServeARepairButReplaceNoImport(t *testing.T) {
 	follower, receiver := startNode(t, followerID, nodeSetup{}), startNode(t, receiverID, nodeSetup{})
 	connectNodes(leader, follower, receiver)
 	writer := newLogWriter(testLog)
-	writer.appendRecords(2, chunkBytes, leader)
-	first, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, 3*chunkBytes/2))
+	writer.appendRecords(2, transfer.ChunkBytes, leader)
+	first, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, 3*transfer.ChunkBytes/2))
 	require.NoError(t, err)
-	second, err := leader.engine.Export(testLog, first.End, make([]byte, 0, chunkBytes))
+	second, err := leader.engine.Export(testLog, first.End, make([]byte, 0, transfer.ChunkBytes))
 	require.NoError(t, err)
 	source.damagedStart.Store(&second.Start)
 	for node, chunks := range map[*testNode][]store.Chunk{follower: {first, second}, receiver: {second}} {
@@ -350,7 +347,7 @@ func TestUnappliedFramesServeARepairButReplaceNoImport(t *testing.T) {
 			_, err := node.engine.Import(t.Context(), testLog, store.Chunk{Start: chunk.Start, Frames: bytes.Clone(chunk.Frames)})
 			require.NoError(t, err)
 		}
-		fetched, err := leader.FetchChunk(t.Context(), testLog, []ids.NodeID{node.id}, second.Start)
+		fetched, err := leader.fetcher.FetchChunk(t.Context(), testLog, []ids.NodeID{node.id}, second.Start)
 		require.NoError(t, err)
 		require.Equal(t, second.Frames, fetched.Frames)
 	}
@@ -388,14 +385,14 @@ func (s *damagedStore) Export(log ids.LogID, from store.Position, buffer []byte)
 
 func TestPullEndsAtChunkLimit(t *testing.T) {
 	leader, _, receiver := startCluster(t, nodeSetup{})
-	newLogWriter(testLog).appendRecords(2*maxPullChunks*minChunkBytes/largeValueBytes, largeValueBytes, leader)
+	newLogWriter(testLog).appendRecords(2*transfer.MaxPullChunks*transfer.MinChunkBytes/largeValueBytes, largeValueBytes, leader)
 	chunkCount := 0
-	saved, err := receiver.pullChunks(t.Context(), leaderID, pullRequest{Log: testLog},
+	saved, err := receiver.pullChunks(t.Context(), leaderID, transfer.PullRequest{Log: testLog},
 		func(store.Chunk, time.Duration) error {
 			chunkCount++
 			return nil
 		})
 	require.NoError(t, err)
 	require.Nil(t, saved)
-	require.LessOrEqual(t, chunkCount, maxPullChunks)
+	require.LessOrEqual(t, chunkCount, transfer.MaxPullChunks)
 }

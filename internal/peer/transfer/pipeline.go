@@ -1,4 +1,4 @@
-package snapshot
+package transfer
 
 import (
 	"math/bits"
@@ -13,24 +13,30 @@ const (
 	// so many transfers keep the disk busy without overlap.
 	maxDeepPipelines = 3
 	pipelineDepth    = 4
-	// The first maxLargePipelines may use chunks of largeChunkBytes, and the others of chunkBytes. One is too few,
+	// The first maxLargePipelines may use chunks of LargeChunkBytes, and the others of ChunkBytes. One is too few,
 	// because the catalog's short transfer begins together with that of a large log.
-	maxLargePipelines                          = 2
-	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 4 << 20
+	maxLargePipelines = 2
 	// alignmentBytes is the room in a receiver's buffer for the offset within a block, and for store.Store.Import.
 	alignmentBytes = 2 * vfs.BlockBytes
 )
 
-// chunkBuffers has a pool for each power of two up to largeChunkBytes, by exponent.
-var chunkBuffers = make([]sync.Pool, bits.Len(largeChunkBytes))
+// The sizes of chunks.
+const (
+	MinChunkBytes   = 128 << 10
+	ChunkBytes      = 512 << 10
+	LargeChunkBytes = 4 << 20
+)
 
-// acquireBuffer returns sizeBytes with arbitrary content, fit for direct I/O up to largeChunkBytes, and the function
+// chunkBuffers has a pool for each power of two up to LargeChunkBytes, by exponent.
+var chunkBuffers = make([]sync.Pool, bits.Len(LargeChunkBytes))
+
+// acquireBuffer returns sizeBytes with arbitrary content, fit for direct I/O up to LargeChunkBytes, and the function
 // that releases them.
 func acquireBuffer(sizeBytes int) (buffer []byte, release func()) {
-	if sizeBytes > largeChunkBytes {
+	if sizeBytes > LargeChunkBytes {
 		return make([]byte, sizeBytes), func() {}
 	}
-	exponent := bits.Len(uint(max(sizeBytes, minChunkBytes) - 1))
+	exponent := bits.Len(uint(max(sizeBytes, MinChunkBytes) - 1))
 	pooled, isFound := chunkBuffers[exponent].Get().(*[]byte)
 	if !isFound {
 		pooled = new(vfs.NewAlignedBuffer(1 << exponent))
@@ -41,7 +47,7 @@ func acquireBuffer(sizeBytes int) (buffer []byte, release func()) {
 // pipeline lets one goroutine fill chunk buffers while another consumes them in order, so that the disk, the
 // checksums and the socket of one transfer work at the same time.
 type pipeline struct {
-	manager *Manager
+	endpoint *Endpoint
 	// maxChunkBytes limits a chunk, unless it is a single frame.
 	maxChunkBytes int
 	// slots has one element for each buffer in use.
@@ -52,17 +58,17 @@ type pipeline struct {
 	err atomic.Pointer[error]
 }
 
-func (m *Manager) startPipeline() *pipeline {
+func (e *Endpoint) startPipeline() *pipeline {
 	depth := 1
-	maxChunkBytes := chunkBytes
-	if count := m.pipelineCount.Add(1); count <= maxLargePipelines {
+	maxChunkBytes := ChunkBytes
+	if count := e.pipelineCount.Add(1); count <= maxLargePipelines {
 		depth = pipelineDepth
-		maxChunkBytes = largeChunkBytes
+		maxChunkBytes = LargeChunkBytes
 	} else if count <= maxDeepPipelines {
 		depth = pipelineDepth
 	}
 	p := &pipeline{
-		manager: m, maxChunkBytes: maxChunkBytes,
+		endpoint: e, maxChunkBytes: maxChunkBytes,
 		slots: make(chan struct{}, depth), tasks: make(chan func(), depth), done: make(chan struct{}),
 	}
 	go func() {
@@ -76,7 +82,7 @@ func (m *Manager) startPipeline() *pipeline {
 
 // limitChunkBytes returns the largest chunk that the buffers and the disk scheduler allow.
 func (p *pipeline) limitChunkBytes() int {
-	return min(p.manager.config.Scheduler.RequestBytes(), p.maxChunkBytes)
+	return min(p.endpoint.config.Scheduler.RequestBytes(), p.maxChunkBytes)
 }
 
 // submit waits for a buffer of sizeBytes and calls produce, and then schedules the consumer that produce returns.
@@ -127,6 +133,6 @@ func (p *pipeline) getError() error {
 func (p *pipeline) finish() error {
 	close(p.tasks)
 	<-p.done
-	p.manager.pipelineCount.Add(-1)
+	p.endpoint.pipelineCount.Add(-1)
 	return p.getError()
 }

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
+)
+
+func (n *Node) newTransferEndpoint() *transfer.Endpoint {
+	return transfer.New(transfer.Config{
+		Transport: n.transport, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth, Scheduler: n.disk, Logger: n.config.Logger,
+	})
+}
+
+func (n *Node) newFetcher() *fetcher.Fetcher {
+	return fetcher.New(fetcher.Config{
+		Endpoint:          n.transfers,
+		Store:             snapshotStore{n.engine, n},
+		Scheduler:         n.disk,
+		FindPlacements:    n.findPlacements,
+		GetHostedReplica:  n.FindReplicaID,
+		GetClusterVersion: n.config.GetClusterVersion,
+		Logger:            n.config.Logger,
+	})
+}
+
+// findPlacements implements fetcher.Config.FindPlacements.
+func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement {
+	placements := make(map[ids.LogID]fetcher.Placement, len(logs))
+	isLocal := func(id ids.ReplicaID) bool { return id.Node() == n.config.NodeID }
+	for _, status := range n.ReplicaStatuses(logs...) {
+		placements[status.Log] = fetcher.Placement{
+			Replicas: slices.DeleteFunc(slices.Clone(status.Configuration.Members()), isLocal),
+			Leader:   status.Leader.Node(),
+		}
+	}
+	return placements
+}

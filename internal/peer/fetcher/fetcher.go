@@ -1,0 +1,200 @@
+package fetcher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transfer"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/query"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// ErrUnavailable means that no reachable source has the data. A later call may succeed. The error wraps no source's error, so
+// a source's trim or absence never passes for the log's.
+var ErrUnavailable = errors.New("no reachable node has the data")
+
+// Source has ranges of logs. Each method fails with store.ErrNotLocal for what it lacks.
+type Source interface {
+	// FindPieceStart returns a position before end from which the source has all frames up to end. It is the start of a
+	// segment about sizeBytes before end if possible, and need not precede stream byte minByte.
+	FindPieceStart(ctx context.Context, log ids.LogID, end store.Position, minByte, sizeBytes uint64) (store.Position, error)
+	// FetchFrames passes a non-empty prefix of extent to handle, in order and as requests of class to the local disk scheduler.
+	// A chunk is valid only during the call.
+	FetchFrames(ctx context.Context, log ids.LogID, extent store.Extent, class iosched.Class, handle func(store.Chunk) error) error
+	// RunQuery answers q, or its beginning.
+	RunQuery(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
+}
+
+// Store is the part of *engine.Engine that the fetcher uses. Its methods are documented there.
+type Store interface {
+	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+	ExportUnapplied(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+}
+
+// Placement says where the history of a log is, as far as the local replica knows.
+type Placement struct {
+	// Replicas are the other members and the listed holders.
+	Replicas []ids.ReplicaID
+	Leader   ids.NodeID
+	// DefersHistory means that the local replica is lent, and does not fill its missing ranges yet.
+	DefersHistory bool
+}
+
+func (p Placement) listNodes() (nodes []ids.NodeID) {
+	for _, id := range p.Replicas {
+		nodes = append(nodes, id.Node())
+	}
+	return nodes
+}
+
+// Config configures a Fetcher.
+type Config struct {
+	Endpoint  *transfer.Endpoint
+	Store     Store
+	Scheduler *iosched.Scheduler
+	// FindPlacements leaves out the logs without a running replica. It may block.
+	FindPlacements func(logs ...ids.LogID) map[ids.LogID]Placement
+	// GetHostedReplica returns the ID of the node's replica of log, or 0.
+	GetHostedReplica  func(log ids.LogID) ids.ReplicaID
+	GetClusterVersion func() ids.ClusterVersion
+	// ListOtherSources, if not nil, returns the sources that are tried after the nodes. It must not block.
+	ListOtherSources func(log ids.LogID) []Source
+	// OpenFile, if not nil, serves FetchFiles.
+	OpenFile func(log ids.LogID, name []byte) (io.ReadCloser, error)
+	// MemoryBytes bounds the answers that the node builds for others and receives from them.
+	MemoryBytes int64
+	Logger      *slog.Logger
+}
+
+// Stats holds counters since the start of the node.
+type Stats struct{ ReceivedBytes, SentBytes uint64 }
+
+// Fetcher fetches for one node, and serves the fetchers of the others. Its methods are safe for concurrent use.
+type Fetcher struct {
+	config                   Config
+	receivedBytes, sentBytes atomic.Uint64
+}
+
+// New returns a Fetcher. It precedes the start of config.Endpoint.
+func New(config Config) *Fetcher {
+	f := &Fetcher{config: config}
+	config.Endpoint.SetHandler(transfer.RequestRange, f.serveRange)
+	config.Endpoint.SetHandler(transfer.RequestFile, f.serveFile)
+	return f
+}
+
+// Stats returns the current counters.
+func (f *Fetcher) Stats() Stats {
+	return Stats{ReceivedBytes: f.receivedBytes.Load(), SentBytes: f.sentBytes.Load()}
+}
+
+// findPlacement returns no replicas while a node may not know the requests.
+func (f *Fetcher) findPlacement(log ids.LogID) Placement {
+	if f.config.GetClusterVersion() < ids.ClusterVersion4 {
+		return Placement{}
+	}
+	return f.config.FindPlacements(log)[log]
+}
+
+// sourceIterator yields each source of a log once: the nodes that are not suspected, cheapest first, and then the others.
+// One goroutine owns it.
+type sourceIterator struct {
+	fetcher   *Fetcher
+	log       ids.LogID
+	placement Placement
+	nodes     []ids.NodeID
+	others    []Source
+	failures  []error
+}
+
+func (f *Fetcher) iterateSources(log ids.LogID, placement Placement) *sourceIterator {
+	sources := &sourceIterator{fetcher: f, log: log, placement: placement, nodes: placement.listNodes()}
+	if f.config.ListOtherSources != nil {
+		sources.others = f.config.ListOtherSources(log)
+	}
+	return sources
+}
+
+// attempt is the use of one source. Its ctx also ends if the source becomes suspected.
+type attempt struct {
+	Source
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// claim is nil unless Source is a *peerSource.
+	claim *transfer.Claim
+}
+
+// claimNext returns nil if no source remains.
+func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
+	next := &attempt{}
+	next.ctx, next.cancel = context.WithCancelCause(ctx)
+	getCost := func(node ids.NodeID) int {
+		if node == s.placement.Leader {
+			return transfer.CostLeader
+		}
+		return 0
+	}
+	if next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, getCost, next.cancel); next.claim != nil {
+		node := next.claim.Node
+		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })
+		index := slices.IndexFunc(s.placement.Replicas, func(id ids.ReplicaID) bool { return id.Node() == node })
+		next.Source = &peerSource{fetcher: s.fetcher, replica: s.placement.Replicas[index]}
+	} else if len(s.others) > 0 {
+		next.Source, s.others = s.others[0], s.others[1:]
+	} else {
+		next.cancel(nil)
+		return nil
+	}
+	return next
+}
+
+// finish ends the attempt, whose result is err.
+func (a *attempt) finish(err error) {
+	if a.claim != nil {
+		isStreamFailure := errors.Is(err, transfer.ErrStreamFailed) && a.ctx.Err() == nil
+		a.claim.Release(isStreamFailure || (err != nil && errors.Is(context.Cause(a.ctx), errOvertaken)))
+	}
+	a.cancel(nil)
+}
+
+func (s *sourceIterator) recordFailure(failed *attempt, err error) {
+	if failed.claim != nil {
+		err = fmt.Errorf("node=%d: %w", failed.claim.Node, err)
+	}
+	s.failures = append(s.failures, err)
+}
+
+// explainFailure returns the error of a request that no source has served.
+func (s *sourceIterator) explainFailure(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w: log=%d unreachableNodes=%v failures=%q", ErrUnavailable, s.log, s.nodes, s.failures)
+}
+
+// tryEach calls use for one source after another until it returns nil.
+func (s *sourceIterator) tryEach(ctx context.Context, use func(*attempt) error) error {
+	for ctx.Err() == nil {
+		next := s.claimNext(ctx)
+		if next == nil {
+			break
+		}
+		err := use(next)
+		next.finish(err)
+		if err == nil {
+			return nil
+		}
+		s.recordFailure(next, err)
+	}
+	return s.explainFailure(ctx)
+}
+
+// errOvertaken ends an attempt because a later one has succeeded.
+var errOvertaken = errors.New("another source has answered first")

@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// The cost of a source is the number of requests that it serves, plus these terms and those of the caller.
+const (
+	// CostLeader prefers a follower, whose disk is not on every append's path.
+	CostLeader = 4
+	// costSlow applies to a source whose rate is below 1/slowRateDivisor of another's.
+	costSlow        = 50
+	slowRateDivisor = 4
+	costUnhealthy   = 100
+	// CostFailed applies for a recent failure of any stream to the node.
+	CostFailed = 200
+
+	// sourceStatsTTL is how long a reported load, a rate or a stream failure affects the choice.
+	sourceStatsTTL = 5 * time.Second
+)
+
+var errSourceSuspected = errors.New("source is suspected")
+
+// sourceNode is what all transfers know about one node as a source.
+type sourceNode struct {
+	ownPullCount, reportedPullCount             int
+	bytesPerSecond                              float64
+	reportedAt, failedAt, measuredAt, claimedAt time.Time
+}
+
+// getRate returns 0 unless the rate is recent.
+func (s *sourceNode) getRate() float64 {
+	if time.Since(s.measuredAt) >= sourceStatsTTL {
+		return 0
+	}
+	return s.bytesPerSecond
+}
+
+// Claim counts as load of Node until Release.
+type Claim struct {
+	Node      ids.NodeID
+	endpoint  *Endpoint
+	interrupt context.CancelCauseFunc
+}
+
+// ClaimSource selects the cheapest of nodes that is not suspected, and of equal ones the least recently used. It returns nil
+// if there is none. getCost adds the caller's terms. It and interrupt, which is called if the source becomes suspected, must
+// not block. Whether a source has the data shows in its reply, which saves a round of probes.
+func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int, interrupt context.CancelCauseFunc) *Claim {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	bestRate := 0.0
+	for _, node := range nodes {
+		bestRate = max(bestRate, e.findSourceNode(node).getRate())
+	}
+	claim := &Claim{endpoint: e, interrupt: interrupt}
+	var best *sourceNode
+	bestCost := 0
+	for _, node := range nodes {
+		source := e.findSourceNode(node)
+		cost := e.computeSourceCost(node, bestRate) + getCost(node)
+		isCheaper := best == nil || cost < bestCost || (cost == bestCost && source.claimedAt.Before(best.claimedAt))
+		if isCheaper && !e.IsSuspected(node) {
+			claim.Node, best, bestCost = node, source, cost
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	best.ownPullCount++
+	best.claimedAt = time.Now()
+	e.claims[claim] = struct{}{}
+	return claim
+}
+
+// IsSuspected reports whether ClaimSource skips node.
+func (e *Endpoint) IsSuspected(node ids.NodeID) bool { return e.config.PeerStatus(node).IsSuspected() }
+
+// RecordRate notes that the source has sent sizeBytes within duration, without being paced.
+func (c *Claim) RecordRate(sizeBytes uint64, duration time.Duration) {
+	// The rate of a short transfer is that of its round trip.
+	if duration < PullDuration/2 && sizeBytes < 2*LargeChunkBytes {
+		return
+	}
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	source := c.endpoint.findSourceNode(c.Node)
+	source.bytesPerSecond = float64(max(sizeBytes, 1)) / max(duration, time.Microsecond).Seconds()
+	source.measuredAt = time.Now()
+}
+
+// Release ends the claim. hasNodeFailed makes the transfers of all logs avoid the source for a while.
+func (c *Claim) Release(hasNodeFailed bool) {
+	e := c.endpoint
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.claims, c)
+	source := e.findSourceNode(c.Node)
+	source.ownPullCount--
+	if hasNodeFailed {
+		source.failedAt = time.Now()
+	}
+}
+
+// findSourceNode returns the state of node. The caller holds the mutex.
+func (e *Endpoint) findSourceNode(node ids.NodeID) *sourceNode {
+	if e.sources[node] == nil {
+		e.sources[node] = &sourceNode{}
+	}
+	return e.sources[node]
+}
+
+func (e *Endpoint) recordSourceLoad(node ids.NodeID, pullCount int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	source := e.findSourceNode(node)
+	source.reportedPullCount = pullCount
+	source.reportedAt = time.Now()
+}
+
+// computeSourceCost rates node among sources of which the fastest has bestRate. The caller holds the mutex.
+func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
+	source := e.findSourceNode(node)
+	cost := source.ownPullCount
+	if time.Since(source.reportedAt) < sourceStatsTTL {
+		cost = max(cost, source.reportedPullCount-1)
+	}
+	if rate := source.getRate(); rate > 0 && rate < bestRate/slowRateDivisor {
+		cost += costSlow
+	}
+	if time.Since(source.failedAt) < sourceStatsTTL {
+		cost += CostFailed
+	}
+	if e.config.GetHealth(node).State != health.Healthy {
+		cost += costUnhealthy
+	}
+	return cost
+}
+
+func (e *Endpoint) interruptSuspectedClaims() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for claim := range e.claims {
+		if e.IsSuspected(claim.Node) {
+			claim.interrupt(errSourceSuspected)
+		}
+	}
+}
