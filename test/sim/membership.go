@@ -129,7 +129,7 @@ func (s *simulation) startController(log *logState) {
 func (s *simulation) runController(log *logState) {
 	if leader := log.findLeader(); leader != nil {
 		s.repairLostVoter(log, leader)
-		if err := leader.replica.ChangeConfiguration(log.target); err != nil {
+		if err := leader.replica.ChangeConfiguration(replica.Target{Voters: log.target}); err != nil {
 			s.failf("ChangeConfiguration: log=%d target=%v: %v", log.id, log.target, err)
 		}
 		leader.flush()

@@ -75,7 +75,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 			err = s.node.TransferLeadership(log.ID, log.Voters[successor].Node())
 		} else if !isReducingToOneVoter(log, status.Configuration) ||
 			(log.Voters[0] == status.ID && s.verifications.checkLog(log)) {
-			err = s.node.ChangeConfiguration(log.ID, log.Voters)
+			err = s.node.ChangeConfiguration(log.ID, replica.Target{Voters: log.Voters})
 		}
 		if len(report.SettledVoters) > 0 && status.Configuration.Equal(raft.Configuration{Voters: log.Voters}) {
 			confirmations.Go(func() { s.confirmSettledVoters(ctx, log, report) })

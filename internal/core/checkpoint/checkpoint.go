@@ -27,6 +27,19 @@ type Checkpoint struct {
 	Sequencer []byte
 	// Store is opaque to the replica.
 	Store []byte
+
+	// The remaining fields describe the local store, and are not encoded.
+
+	// LacksHistory means that the store has a missing range once it is at this checkpoint.
+	LacksHistory bool
+	// Tail is nil unless the installation of this snapshot adds a missing range.
+	Tail *Tail
+}
+
+// Tail describes a snapshot whose transfer has skipped records.
+type Tail struct {
+	// CopiedEntry is the receiver's last entry at the time of the transfer. No record of an entry up to it was skipped.
+	CopiedEntry raft.Position
 }
 
 // ToSnapshot returns the part of c that Raft needs.

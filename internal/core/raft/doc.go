@@ -27,6 +27,8 @@
 //   - A follower commits only entries that it has matched against the current leader's log.
 //   - A configuration takes effect when it is appended. A leader appends one only when the previous one
 //     and the leader's first entry are committed, and every change of voters is joint.
+//   - A change of voters leaves every committed record on a majority of them, and a member leaves the configuration
+//     only once every voter has the records up to it; see history.go.
 //   - A vote that may hide a lost entry counts only in a unanimous election; see ballots.go.
 //   - No timeout affects safety, unless a disk is rolled back without a trace.
 package raft

@@ -102,7 +102,7 @@ func (r *Raft) computeCampaignDelay() time.Duration {
 			rank++
 		}
 	}
-	if r.host.LocalStatus().Health != 0 {
+	if status := r.host.LocalStatus(); status.Health != 0 || status.LacksHistory {
 		rank += len(voters)
 	}
 	return time.Duration(rank)*r.options.CampaignInterval/2 + r.randomize(r.options.CampaignInterval/50)

@@ -59,7 +59,7 @@ func TestLeaderStepsDownWhenOnlyReplicationIsCut(t *testing.T) {
 func TestDeletedLeaderIsReplaced(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.drop(func(m *Message) bool { return m.Type == MessageTimeoutNow })
-	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(2, 3), nil))
+	require.NoError(t, c.replicas[1].changeVotersAtOnce(toIDs(2, 3), nil))
 	c.settle()
 	delete(c.replicas, 1)
 	c.advance(2 * time.Second)

@@ -239,7 +239,7 @@ func (r *Raft) flushFollower() {
 	}
 	// A rolled-back replica has regained whatever it lost only when it holds an entry of the unanimous leader.
 	if r.log.termAt(index) == r.term {
-		r.isRollbackPossible = false
+		r.maybeEndSuspicion()
 		r.isRestarted = r.isRestarted && index < f.leaderCommit
 	}
 	credit := r.computeCredit(index)
@@ -253,6 +253,7 @@ func (r *Raft) flushFollower() {
 		m.HintIndex = f.rejection.hintIndex
 		m.HintTerm = f.rejection.hintTerm
 	}
+	m.Flags |= flagIf(status.LacksHistory, FlagLacksHistory)
 	f.acknowledged = index
 	f.isResponsePending = false
 	f.rejection = rejection{}

@@ -191,6 +191,15 @@ func (r *testReplica) propose(count int) (index uint64) {
 	return index
 }
 
+// changeVotersAtOnce appends a joint configuration that drops the former voters, as a leader of v0.3.0 does.
+func (r *testReplica) changeVotersAtOnce(voters, learners []ids.ReplicaID) error {
+	next, err := r.configuration().Transition(voters, learners)
+	if err == nil {
+		r.appendConfiguration(next)
+	}
+	return err
+}
+
 // checkpoint applies everything that is committed and returns the snapshot of it.
 func (r *testReplica) checkpoint() Snapshot {
 	index := r.CommitIndex()

@@ -17,6 +17,7 @@ type leadingState struct {
 	loadFailed bool
 	// retryDeadline causes another Flush after a send queue was congested.
 	retryDeadline time.Duration
+	hold          commitHold
 
 	transferee       ids.ReplicaID
 	transferDeadline time.Duration
@@ -32,7 +33,7 @@ type readState struct {
 
 func (r *Raft) becomeLeader() {
 	r.role = RoleLeader
-	r.isRollbackPossible = false
+	r.maybeEndSuspicion()
 	r.recovery = SnapshotRequest{}
 	r.isRestarted = false
 	r.election.preVoteCount = 0
@@ -64,6 +65,7 @@ func (r *Raft) appendEntry(kind EntryKind, data []byte) uint64 {
 
 func (r *Raft) appendConfiguration(c Configuration) {
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, c))
+	r.leading.hold = commitHold{}
 	r.updateFollowers()
 }
 
@@ -120,7 +122,8 @@ func (r *Raft) Propose(kind EntryKind, data []byte) (index uint64, err error) {
 }
 
 // ProposeConfiguration starts a change to the given members. If the voters differ, the log enters a
-// joint configuration, which the leader leaves by itself. A removed leader then hands over by itself.
+// joint configuration, which the leader leaves by itself. A demoted leader then hands over by itself.
+// A former voter must stay a learner. The committed configuration that omits it releases its copy of the records.
 func (r *Raft) ProposeConfiguration(voters, learners []ids.ReplicaID) error {
 	if err := r.checkCanPropose(); err != nil {
 		return err
@@ -129,6 +132,9 @@ func (r *Raft) ProposeConfiguration(voters, learners []ids.ReplicaID) error {
 		return ErrConfigurationPending
 	}
 	next, err := r.configuration().Transition(voters, learners)
+	if err == nil {
+		err = r.checkHistory(next)
+	}
 	if err == nil {
 		r.appendConfiguration(next)
 	}
@@ -206,6 +212,7 @@ func (r *Raft) sendHeartbeat(to ids.ReplicaID, round uint64) {
 }
 
 func (r *Raft) flushLeader() {
+	r.maybeEndSuspicion()
 	r.advanceCommit()
 	if r.canChangeConfiguration() && r.configuration().IsJoint() {
 		r.appendConfiguration(r.configuration().LeaveJoint())
@@ -230,7 +237,7 @@ func (r *Raft) flushLeader() {
 }
 
 func (r *Raft) advanceCommit() {
-	if r.commit == r.log.last {
+	if r.commit == r.log.last || r.leading.hold.isActive {
 		return
 	}
 	index := r.configuration().QuorumValue(func(id ids.ReplicaID) uint64 {
@@ -294,6 +301,9 @@ func (r *Raft) tickLeader() {
 		l.transferee = 0
 		l.transferDeadline = never
 	}
+	if r.now >= l.hold.deadline {
+		l.hold.isActive = false
+	}
 	if r.now >= l.retryDeadline {
 		l.retryDeadline = never
 	}
@@ -313,6 +323,9 @@ func (r *Raft) tickLeader() {
 
 func (r *Raft) computeLeaderDeadline() time.Duration {
 	deadline := min(r.leading.retryDeadline, r.leading.transferDeadline)
+	if r.leading.hold.isActive {
+		deadline = min(deadline, r.leading.hold.deadline)
+	}
 	for i := range r.leading.followers {
 		p := &r.leading.followers[i]
 		deadline = min(deadline, max(p.probeDeadline, p.extendedDeadline), p.noticeDeadline)

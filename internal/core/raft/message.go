@@ -76,6 +76,9 @@ const (
 	FlagRestarted
 )
 
+// FlagLacksHistory marks an append response with LocalStatus.LacksHistory. Only an upgraded log can have it.
+const FlagLacksHistory = FlagUseReserve
+
 // Has reports whether flag is set.
 func (f Flags) Has(flag Flags) bool { return f&flag != 0 }
 

@@ -16,6 +16,9 @@ type progress struct {
 	// match is the last index known to be durable on the follower and equal to the leader's entry, or 0.
 	// Invariant: match <= the leader's last index. It falls only if the follower rejects what it once acknowledged.
 	match uint64
+	// historyIndex is the index up to which the follower has also reported to have every record, or 0.
+	// Invariant: historyIndex <= match.
+	historyIndex uint64
 	// next is the first index of the next append. Invariant: match < next <= the leader's last index + 1.
 	next uint64
 	// While probing, only empty appends are sent, until the follower accepts one of the current epoch.

@@ -15,7 +15,7 @@ func newClusterWithUncommittedPromotion(t *testing.T) *testCluster {
 	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), toIDs(4)))
 	c.advance(time.Second)
 	c.connect(2, 3, 4)
-	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 4), nil))
+	require.NoError(t, c.replicas[1].changeVotersAtOnce(toIDs(1, 2, 4), nil))
 	c.settle()
 	return c
 }
@@ -57,7 +57,7 @@ func TestJointCandidateWaitsIfItsOutgoingMajorityMayHaveLostAnEntry(t *testing.T
 func TestFormerVoterThatIsALearnerRefusesALogFromBeforeItsDemotion(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.connect(1, 3)
-	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1), toIDs(3)))
+	require.NoError(t, c.replicas[1].changeVotersAtOnce(toIDs(1), toIDs(3)))
 	c.advance(time.Second)
 	require.Equal(t, c.replicas[1].propose(1), c.replicas[1].CommitIndex())
 	c.replicas[3].restart()

@@ -22,17 +22,20 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 	// A follower that has lost its last write rejects what it once acknowledged. This response sets its match anew.
 	if m.Flags.Has(FlagReject) && m.Sequence == p.epoch && r.log.findMatchCandidate(m.HintIndex, m.HintTerm) < p.match {
 		p.match = 0
+		p.historyIndex = 0
 	}
 	// After a snapshot, a follower reports an entry that it never compared with this leader's.
 	if m.Index >= p.match && r.log.contains(m.Index, m.LogTerm) {
 		if m.Index > p.match {
 			p.advanceMatch(m.Index)
 		}
+		p.recordHistory(m)
 		p.creditLimit = r.log.totalAt(m.Index).Add(m.Credit)
 		p.creditReported = true
 		p.creditRequested = false
 	}
 	p.status = m.Status
+	p.status.LacksHistory = m.Flags.Has(FlagLacksHistory)
 	p.reportedCommit = m.Commit
 	switch {
 	case p.state != FollowerReplicating:
@@ -245,7 +248,7 @@ func (r *Raft) AppendFollowers(buffer []FollowerStatus) []FollowerStatus {
 		p := &r.leading.followers[i]
 		status := FollowerStatus{
 			ID: p.id, State: p.state, Match: p.match, Reachable: p.isReachable(), Required: r.isRequired(p), LocalStatus: p.status,
-			PauseCount: p.pauseCount,
+			PauseCount: p.pauseCount, HasHistory: p.historyIndex > 0,
 		}
 		if p.creditReported {
 			status.Credit = p.creditLimit.Subtract(r.log.totalAt(r.log.last))

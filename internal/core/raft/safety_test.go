@@ -272,7 +272,7 @@ func TestJointConfigurationNeedsBothMajorities(t *testing.T) {
 	c.addReplica(4, Configuration{})
 	c.addReplica(5, Configuration{})
 	c.connect(1, 4, 5)
-	require.NoError(t, leader.ProposeConfiguration(toIDs(4, 5), nil))
+	require.NoError(t, leader.changeVotersAtOnce(toIDs(4, 5), nil))
 	c.settle()
 	require.Equal(t, uint64(1), leader.CommitIndex())
 	require.ErrorIs(t, leader.ProposeConfiguration(toIDs(1), nil), ErrConfigurationPending)

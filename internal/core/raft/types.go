@@ -68,6 +68,9 @@ type LocalStatus struct {
 	// Health is 0 for a healthy replica; higher is slower. The core forwards it to the leader, and
 	// delays the campaign of a replica whose Health is not 0.
 	Health uint8
+	// LacksHistory means that the replica lacks records of entries that a snapshot has replaced. It travels as
+	// FlagLacksHistory, and delays the replica's campaign. Call Raft.ReportStatus when it changes.
+	LacksHistory bool
 }
 
 // Role is a replica's role in its current term.
@@ -117,6 +120,8 @@ type FollowerStatus struct {
 	Required bool
 	// PauseCount counts the follower's pauses as a voter in this term.
 	PauseCount uint32
+	// HasHistory is true if the follower has reported in this term that it lacks no record up to Match.
+	HasHistory bool
 	LocalStatus
 }
 
@@ -176,6 +181,7 @@ var (
 	ErrTransferring         = errors.New("raft: leadership transfer in progress")
 	ErrConfigurationPending = errors.New("raft: previous configuration or the leader's no-op is not committed")
 	ErrInvalidConfiguration = errors.New("raft: invalid configuration")
+	ErrHistoryMissing       = errors.New("raft: too few voters have the log's history for this configuration")
 	ErrInvalidTransferee    = errors.New("raft: transferee is not a reachable, replicating voter")
 )
 

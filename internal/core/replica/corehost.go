@@ -41,7 +41,7 @@ func (h *coreHost) AvailableCredit(useReserve bool) raft.LogSize {
 func (h *coreHost) LocalStatus() raft.LocalStatus {
 	return raft.LocalStatus{
 		Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, ImportedByte: h.recovery.importedByte,
-		Health: (*Replica)(h).getHealthHint(),
+		Health: (*Replica)(h).getHealthHint(), LacksHistory: (*Replica)(h).lacksHistory(),
 	}
 }
 

@@ -15,7 +15,9 @@
 //
 //   - admission.go: which appends a leader proposes, delays or refuses.
 //   - apply.go: when entries are applied, checkpointed, evicted and compacted.
-//   - leadership.go: when a slow leader hands over, and how voters are replaced.
+//   - leadership.go: when a slow leader hands over.
+//   - membership.go: how voters are replaced.
+//   - history.go: when a replica may vote without the old records.
 //   - maintenance.go: when a leader proposes trims, seals and key expiry.
 //   - settings.go: when a leader proposes its settings and the upgrade entry.
 //   - credit.go: how much a follower accepts.

@@ -62,7 +62,7 @@ func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	leader := c.findLeader(firstLog)
 	c.dropMessage = func(message *raft.Message) bool { return message.Type == raft.MessageCommit }
-	leader.drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(createReplicaIDs(2, 3, 4))) })
+	leader.drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(Target{Voters: createReplicaIDs(2, 3, 4)})) })
 	for deadline := c.now + time.Second; c.findLeader(firstLog) == leader; c.runFor(networkDelay) {
 		require.Less(t, c.now, deadline)
 	}

@@ -150,6 +150,8 @@ type SnapshotRequest struct {
 	Sources []ids.ReplicaID
 	// Urgent means that the log cannot commit without this replica.
 	Urgent bool
+	// AllowsTail lets the transfer skip old records, if the source's checkpoint follows the log's upgrade entry.
+	AllowsTail bool
 }
 
 // Event is something that a host counts or reacts to.

@@ -42,9 +42,6 @@ type leadershipState struct {
 	isBacklogged     bool
 	backlogTime      time.Duration
 	nextTransferTime time.Duration
-
-	// targetVoters is the argument of an unfinished ChangeConfiguration.
-	targetVoters []ids.ReplicaID
 }
 
 // observeLeadership turns changes of the core's role into events.
@@ -69,7 +66,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		}
 		l.leaderTerm = term
 		l.isBacklogged = false
-		l.targetVoters = nil
+		r.membership = membershipState{}
 		r.maintenance = maintenanceState{termStartTime: now, windowStartTime: now}
 		r.recovery.throttle = writeThrottle{}
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
@@ -146,6 +143,8 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 		isEligible = r.canReplaceDegraded
 	case l.isBacklogged && now >= l.backlogTime+backlogDuration && r.hasFollowerQuorum(r.hasSmallerBacklog):
 		isEligible = r.hasSmallerBacklog
+	case r.lacksHistory() && !r.isTransferSlow():
+		isEligible = r.canLeadWithHistory
 	default:
 		return
 	}
@@ -277,8 +276,7 @@ func (r *Replica) selectSuccessor(isEligible func(*raft.FollowerStatus) bool) id
 			r.host.GetHealth(follower.ID.Node()).State == health.Failed || !isEligible(follower) {
 			continue
 		}
-		if best == nil || follower.Health < best.Health ||
-			(follower.Health == best.Health && best.Match < r.core.CommitIndex() && follower.Match > best.Match) {
+		if best == nil || r.isBetterSuccessor(follower, best) {
 			best = follower
 		}
 	}
@@ -286,6 +284,16 @@ func (r *Replica) selectSuccessor(isEligible func(*raft.FollowerStatus) bool) id
 		return 0
 	}
 	return best.ID
+}
+
+func (r *Replica) isBetterSuccessor(follower, best *raft.FollowerStatus) bool {
+	switch {
+	case follower.Health != best.Health:
+		return follower.Health < best.Health
+	case follower.HasHistory != best.HasHistory:
+		return follower.HasHistory
+	}
+	return best.Match < r.core.CommitIndex() && follower.Match > best.Match
 }
 
 // isCaughtUp reports whether follower can have the whole log within a few round trips.
@@ -319,55 +327,4 @@ func (r *Replica) TransferLeadership(target ids.ReplicaID) error {
 	r.needsCoreFlush = true
 	r.host.Notify(EventLeaderTransfer)
 	return nil
-}
-
-// ChangeConfiguration makes a leader move towards the given voters: it adds learners, waits until they have
-// caught up, and passes through a joint configuration. It is idempotent. The target is forgotten with leadership.
-func (r *Replica) ChangeConfiguration(voters []ids.ReplicaID) error {
-	if !r.isLeader() {
-		return ErrNotLeader
-	}
-	if _, err := (raft.Configuration{}).Transition(voters, nil); err != nil {
-		return err
-	}
-	r.observeLeadership(r.host.Now())
-	r.leadership.targetVoters = slices.Clone(voters)
-	return nil
-}
-
-// advanceConfiguration proposes the next step towards the target voters, if the last one has committed.
-func (r *Replica) advanceConfiguration() {
-	target := raft.Configuration{Voters: r.leadership.targetVoters}
-	if target.Voters == nil {
-		return
-	}
-	current, index := r.core.Configuration()
-	if index > r.core.CommitIndex() || current.IsJoint() {
-		return
-	}
-	if current.Equal(target) {
-		r.leadership.targetVoters = nil
-		return
-	}
-	next := raft.Configuration{
-		Voters: current.Voters, Learners: slices.DeleteFunc(slices.Clone(target.Voters), current.IsVoter),
-	}
-	if current.Equal(next) {
-		followers := r.getFollowers()
-		isReady := func(id ids.ReplicaID) bool {
-			position := slices.IndexFunc(followers, func(follower raft.FollowerStatus) bool { return follower.ID == id })
-			return id == r.id ||
-				(position >= 0 && followers[position].Match >= index && r.isCaughtUp(&followers[position]))
-		}
-		// A joint configuration whose new voters have no quorum would stop the log.
-		if !target.HasQuorum(isReady) ||
-			slices.ContainsFunc(next.Learners, func(id ids.ReplicaID) bool { return !isReady(id) }) {
-			return
-		}
-		next = target
-	}
-	// The core refuses only until its no-op commits or a transfer ends, and both cause another Flush.
-	if r.core.ProposeConfiguration(next.Voters, next.Learners) == nil {
-		r.needsCoreFlush = true
-	}
 }

@@ -57,7 +57,7 @@ func (r *Replica) updateRecovery() {
 		sources = append(sources, leader)
 	}
 	r.host.StartRecovery(SnapshotRequest{
-		TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent,
+		TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent, AllowsTail: r.allowsTail(),
 	})
 }
 
@@ -67,7 +67,7 @@ func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequenc
 	r.recovery.request = raft.SnapshotRequest{}
 	r.recovery.importedByte = 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() ||
-		r.core.IsForeignTerm(checkpoint.Term) {
+		r.core.IsForeignTerm(checkpoint.Term) || (checkpoint.Tail != nil && !r.canInstallTail(&checkpoint)) {
 		r.host.FinishInstall(false)
 		return
 	}
@@ -81,6 +81,7 @@ func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequenc
 		r.host.FinishInstall(false)
 		return
 	}
+	r.hasMissingRange = checkpoint.LacksHistory
 	r.recovery.installing = &checkpoint
 	r.recovery.isInstalling = true
 	r.recovery.installIndex = checkpoint.Index

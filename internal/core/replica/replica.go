@@ -81,9 +81,13 @@ type Replica struct {
 	apply       applyState
 	credit      creditState
 	leadership  leadershipState
+	membership  membershipState
 	maintenance maintenanceState
 	recovery    recoveryState
 	stall       stallState
+
+	// hasMissingRange lasts from the installation of a tail until OnHistoryComplete.
+	hasMissingRange bool
 
 	suspectedNodes []ids.NodeID
 	// followerBuffer backs getFollowers.
@@ -114,6 +118,7 @@ func New(config Config, host Host) (*Replica, error) {
 	r.account.SetDeltaBuffer(config.DeltaBuffer)
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)
+	r.hasMissingRange = config.Checkpoint.LacksHistory
 	options := config.RaftOptions
 	options.PauseLag = cmp.Or(options.PauseLag, r.limits.ReplicaBacklog.Divide(8).Max(raft.LogSize{Bytes: 1, Entries: 1}))
 	options.MaxPin = cmp.Or(options.MaxPin, r.limits.ReplicaBacklog.Divide(2))
@@ -167,7 +172,7 @@ func (r *Replica) Flush() {
 			r.checkLeaderSpeed(now)
 		}
 		if r.isLeader() {
-			r.advanceConfiguration()
+			r.advanceConfiguration(now)
 			r.runMaintenance(now)
 		}
 		r.admitWaiting(now)

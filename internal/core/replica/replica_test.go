@@ -202,12 +202,12 @@ func TestChangeConfigurationReplacesTheLeader(t *testing.T) {
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(3 * time.Second)
 	target := createReplicaIDs(2, 3, 4)
-	require.ErrorIs(t, c.getMember(2, firstLog).replica.ChangeConfiguration(target), ErrNotLeader)
+	require.ErrorIs(t, c.getMember(2, firstLog).replica.ChangeConfiguration(Target{Voters: target}), ErrNotLeader)
 	c.getNode(4).transferRate = 0
 	leader := c.findLeader(firstLog)
 	leader.drive(func(r *Replica) {
-		require.ErrorIs(t, r.ChangeConfiguration(nil), raft.ErrInvalidConfiguration)
-		require.NoError(t, r.ChangeConfiguration(target))
+		require.ErrorIs(t, r.ChangeConfiguration(Target{}), raft.ErrInvalidConfiguration)
+		require.NoError(t, r.ChangeConfiguration(Target{Voters: target}))
 	})
 	c.runFor(3 * time.Second)
 	require.Equal(t, createReplicaIDs(4), leader.replica.Status().Configuration.Learners,
@@ -215,6 +215,9 @@ func TestChangeConfigurationReplacesTheLeader(t *testing.T) {
 
 	c.getNode(4).transferRate = unlimitedRate
 	c.runFor(3 * time.Second)
+	// The new leader releases the former one.
+	c.findLeader(firstLog).drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(Target{Voters: target})) })
+	c.runFor(time.Second)
 	require.True(t, c.findLeader(firstLog).replica.Status().CommittedConfiguration.Equal(raft.Configuration{Voters: target}))
 	c.requireConvergence(writer)
 	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)

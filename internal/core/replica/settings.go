@@ -28,6 +28,8 @@ type Settings struct {
 	// IsFromVersion3 means that the catalog preceded ids.ClusterVersion4. It may lack a confirmed change that no entry of
 	// the log has, so it must not supply the upgrade entry.
 	IsFromVersion3 bool
+	// History concerns this replica alone, and is not proposed.
+	History HistoryPolicy
 }
 
 func (s *Settings) buildReplicated() sequencer.Settings {

@@ -74,8 +74,13 @@ type Status struct {
 	// FullResources lists the state for which the local node has little or no more room in this log.
 	FullResources []credit.Resource
 
+	// LacksHistory means that the replica votes without some old records. DefersHistory means that it is not to fetch them now.
+	LacksHistory, DefersHistory bool
+
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
+	// HasHistoryOnAllVoters is raft.Raft.HasHistoryOnAllVoters.
+	HasHistoryOnAllVoters bool
 	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
 	ToleratesVoterLoss bool
 	// IsTransferSlow means that every quorum needs fsyncs that make a leadership transfer fail appends.
@@ -92,6 +97,8 @@ type FollowerStatus struct {
 	State      FlowState
 	Suspected  bool
 	MatchIndex uint64
+	// HasHistory is raft.FollowerStatus.HasHistory.
+	HasHistory bool
 	// LagBytes is estimated from the leader's commit index and the follower's applied index.
 	LagBytes uint64
 	// PauseCount counts the follower's pauses as a voter in this term.
@@ -126,7 +133,7 @@ func (r *Replica) Status() Status {
 		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
 		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(), Gaps: r.state.Gaps(),
-		FullResources: r.listFullResources(),
+		FullResources: r.listFullResources(), LacksHistory: r.lacksHistory(), DefersHistory: r.defersHistory(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
@@ -176,13 +183,14 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		report := r.host.GetHealth(follower.ID.Node())
 		status.Followers = append(status.Followers, FollowerStatus{
 			ID: follower.ID, State: flowStates[follower.State],
-			Suspected: !follower.Reachable, MatchIndex: follower.Match,
+			Suspected: !follower.Reachable, MatchIndex: follower.Match, HasHistory: follower.HasHistory,
 			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
 			IsNodeHealthy: report.State == health.Healthy, IsDiskFull: report.IsDiskFull, FsyncDelay: report.FsyncDelay,
 		})
 	}
 	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }
 	status.StallCause = r.findStallCause(status.Configuration.HasQuorum(isHealthy))
+	status.HasHistoryOnAllVoters = r.core.HasHistoryOnAllVoters()
 	status.IsTransferSlow = r.isTransferSlow()
 	status.ToleratesVoterLoss = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
 		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && isHealthy(id) })

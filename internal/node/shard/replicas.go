@@ -147,9 +147,9 @@ func (set *Set) Leader(log ids.LogID) ids.NodeID {
 
 // ChangeConfiguration makes the local replica, if it leads, move towards voters. It is idempotent and does not
 // wait for the change.
-func (set *Set) ChangeConfiguration(log ids.LogID, voters []ids.ReplicaID) error {
+func (set *Set) ChangeConfiguration(log ids.LogID, target replica.Target) error {
 	return set.callReplica(log, func(hosted *HostedReplica) error {
-		return hosted.convertLeaderError(hosted.touch().ChangeConfiguration(voters))
+		return hosted.convertLeaderError(hosted.touch().ChangeConfiguration(target))
 	})
 }
 
