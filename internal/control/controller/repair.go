@@ -22,6 +22,7 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	settled := hasSameMembers(settledVoters, log.Voters)
 	if log.Moving && settled {
 		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
+		log.replicaBackoff.extend(p.now + minBackoff)
 		return false
 	}
 	// The log has a leader, and so a majority without the replica that does not run.

@@ -70,7 +70,8 @@ func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 		}
 		f.isolateAndRecover(replicas[0], catalogLog)
 		current := slices.Clone(replicas)
-		for index := 1; index < 3; index++ {
+		// No replica is deleted while the isolated one is a voter.
+		for index := range replicas {
 			move := &weirv1.MoveReplicaRequest{Log: testLog, FromNode: replicas[index].Name, ToNode: others[index].Name}
 			_, err := others[0].Admin.MoveReplica(f.newContext(time.Minute), move)
 			require.NoError(t, err)
@@ -84,10 +85,9 @@ func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 		f.requireNoService(replicas...)
 		require.NoError(t, f.tryRecovery(replicas[0], testLog))
 		f.deleteArchives()
-		// The survivor is a member in both histories, so it may have caught up when the partition ended.
 		values, err := f.readValues(replicas[0], testLog)
 		require.NoError(t, err)
-		require.Contains(t, [][]string{{"shared"}, {"shared", "after the moves"}}, values)
+		require.Equal(t, []string{"shared"}, values)
 	})
 }
 
