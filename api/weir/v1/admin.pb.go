@@ -284,6 +284,12 @@ type ReplicaStatus struct {
 	HasDamage bool `protobuf:"varint,28,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	// Set on a leader: the replica_id of each other voter that it replicates to, and whose disk is neither full nor hung.
 	WritableFollowerIds []uint64 `protobuf:"varint,29,rep,packed,name=writable_follower_ids,json=writableFollowerIds,proto3" json:"writable_follower_ids,omitempty"`
+	// The size of the old records that the replica has yet to fetch. It votes without them.
+	MissingHistoryBytes uint64 `protobuf:"varint,30,opt,name=missing_history_bytes,json=missingHistoryBytes,proto3" json:"missing_history_bytes,omitempty"`
+	// The replica lacks old records or idempotency keys.
+	LacksHistory bool `protobuf:"varint,31,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	// The replica stands in for one on a node that is expected to return.
+	IsOnLoan bool `protobuf:"varint,32,opt,name=is_on_loan,json=isOnLoan,proto3" json:"is_on_loan,omitempty"`
 	// The offsets below next_offset that the log has skipped.
 	Gaps []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The limits that the log has committed, without kafka_log_append_time. Unset until it has had an entry with them.
@@ -523,6 +529,27 @@ func (x *ReplicaStatus) GetWritableFollowerIds() []uint64 {
 		return x.WritableFollowerIds
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetMissingHistoryBytes() uint64 {
+	if x != nil {
+		return x.MissingHistoryBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsOnLoan() bool {
+	if x != nil {
+		return x.IsOnLoan
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetGaps() []*OffsetRange {
@@ -1574,8 +1601,12 @@ type DescribeLogResponse struct {
 	RecoveryOffsets []uint64 `protobuf:"varint,10,rep,packed,name=recovery_offsets,json=recoveryOffsets,proto3" json:"recovery_offsets,omitempty"`
 	// The catalog's leader did not answer, so the ID, the settings and the set of replicas may be outdated.
 	CatalogUnconfirmed bool `protobuf:"varint,11,opt,name=catalog_unconfirmed,json=catalogUnconfirmed,proto3" json:"catalog_unconfirmed,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether appends would go on after the loss of one more voter.
+	HasSpare bool `protobuf:"varint,12,opt,name=has_spare,json=hasSpare,proto3" json:"has_spare,omitempty"`
+	// The number of reachable replicas that have the log's whole history. No record has fewer copies.
+	MinHistoryCopies uint32 `protobuf:"varint,13,opt,name=min_history_copies,json=minHistoryCopies,proto3" json:"min_history_copies,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeLogResponse) Reset() {
@@ -1683,6 +1714,20 @@ func (x *DescribeLogResponse) GetCatalogUnconfirmed() bool {
 		return x.CatalogUnconfirmed
 	}
 	return false
+}
+
+func (x *DescribeLogResponse) GetHasSpare() bool {
+	if x != nil {
+		return x.HasSpare
+	}
+	return false
+}
+
+func (x *DescribeLogResponse) GetMinHistoryCopies() uint32 {
+	if x != nil {
+		return x.MinHistoryCopies
+	}
+	return 0
 }
 
 type UpdateLogRequest struct {
@@ -2770,11 +2815,16 @@ type LogStatus struct {
 	// The nodes of its replicas.
 	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The highest lag of the replicas that answered. is_lag_unknown means that one did not.
-	LagBytes      uint64 `protobuf:"varint,6,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
-	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	IsLagUnknown  bool   `protobuf:"varint,8,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagBytes     uint64 `protobuf:"varint,6,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
+	Problem      string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	IsLagUnknown bool   `protobuf:"varint,8,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
+	// These two are as in DescribeLogResponse.
+	HasSpare         bool   `protobuf:"varint,9,opt,name=has_spare,json=hasSpare,proto3" json:"has_spare,omitempty"`
+	MinHistoryCopies uint32 `protobuf:"varint,10,opt,name=min_history_copies,json=minHistoryCopies,proto3" json:"min_history_copies,omitempty"`
+	// The sum over the log's replicas.
+	MissingHistoryBytes uint64 `protobuf:"varint,11,opt,name=missing_history_bytes,json=missingHistoryBytes,proto3" json:"missing_history_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LogStatus) Reset() {
@@ -2863,6 +2913,27 @@ func (x *LogStatus) GetIsLagUnknown() bool {
 	return false
 }
 
+func (x *LogStatus) GetHasSpare() bool {
+	if x != nil {
+		return x.HasSpare
+	}
+	return false
+}
+
+func (x *LogStatus) GetMinHistoryCopies() uint32 {
+	if x != nil {
+		return x.MinHistoryCopies
+	}
+	return 0
+}
+
+func (x *LogStatus) GetMissingHistoryBytes() uint64 {
+	if x != nil {
+		return x.MissingHistoryBytes
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -2882,8 +2953,14 @@ type GetStatusResponse struct {
 	// The 20 worst of the selected logs: those that match log_search, or else those that are not healthy.
 	Logs             []*LogStatus `protobuf:"bytes,13,rep,name=logs,proto3" json:"logs,omitempty"`
 	SelectedLogCount uint32       `protobuf:"varint,14,opt,name=selected_log_count,json=selectedLogCount,proto3" json:"selected_log_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lowest min_history_copies of the logs with more than one replica, or 0 without such a log.
+	MinHistoryCopies uint32 `protobuf:"varint,15,opt,name=min_history_copies,json=minHistoryCopies,proto3" json:"min_history_copies,omitempty"`
+	// The sum over all replicas.
+	MissingHistoryBytes uint64 `protobuf:"varint,16,opt,name=missing_history_bytes,json=missingHistoryBytes,proto3" json:"missing_history_bytes,omitempty"`
+	// The logs with more than one replica whose has_spare is false.
+	NoSpareLogCount uint32 `protobuf:"varint,17,opt,name=no_spare_log_count,json=noSpareLogCount,proto3" json:"no_spare_log_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3010,6 +3087,27 @@ func (x *GetStatusResponse) GetLogs() []*LogStatus {
 func (x *GetStatusResponse) GetSelectedLogCount() uint32 {
 	if x != nil {
 		return x.SelectedLogCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetMinHistoryCopies() uint32 {
+	if x != nil {
+		return x.MinHistoryCopies
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetMissingHistoryBytes() uint64 {
+	if x != nil {
+		return x.MissingHistoryBytes
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNoSpareLogCount() uint32 {
+	if x != nil {
+		return x.NoSpareLogCount
 	}
 	return 0
 }
@@ -4618,7 +4716,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xaa\b\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xa1\t\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4656,7 +4754,11 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"stallCause\x12\x1d\n" +
 	"\n" +
 	"has_damage\x18\x1c \x01(\bR\thasDamage\x122\n" +
-	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\x12(\n" +
+	"\x15writable_follower_ids\x18\x1d \x03(\x04R\x13writableFollowerIds\x122\n" +
+	"\x15missing_history_bytes\x18\x1e \x01(\x04R\x13missingHistoryBytes\x12#\n" +
+	"\rlacks_history\x18\x1f \x01(\bR\flacksHistory\x12\x1c\n" +
+	"\n" +
+	"is_on_loan\x18  \x01(\bR\bisOnLoan\x12(\n" +
 	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\x12,\n" +
 	"\x06limits\x18) \x01(\v2\x14.weir.v1.LogSettingsR\x06limits\"5\n" +
 	"\vOffsetRange\x12\x14\n" +
@@ -4745,7 +4847,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04logs\x18\x01 \x03(\v2\f.weir.v1.LogR\x04logs\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"(\n" +
 	"\x12DescribeLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x96\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xe1\x03\n" +
 	"\x13DescribeLogResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -4759,7 +4861,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
 	"\x10recovery_offsets\x18\n" +
 	" \x03(\x04R\x0frecoveryOffsets\x12/\n" +
-	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\"\xf5\x03\n" +
+	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\x12\x1b\n" +
+	"\thas_spare\x18\f \x01(\bR\bhasSpare\x12,\n" +
+	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\"\xf5\x03\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -4844,7 +4948,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11missed_per_second\x18\x02 \x01(\x01R\x0fmissedPerSecond\x12\x1a\n" +
 	"\x06p99_ms\x18\x03 \x01(\x01H\x00R\x05p99Ms\x88\x01\x01\x12,\n" +
 	"\x12records_per_second\x18\x04 \x01(\x01R\x10recordsPerSecondB\t\n" +
-	"\a_p99_ms\"\xee\x01\n" +
+	"\a_p99_ms\"\xed\x02\n" +
 	"\tLogStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12*\n" +
@@ -4853,7 +4957,11 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12\x1b\n" +
 	"\tlag_bytes\x18\x06 \x01(\x04R\blagBytes\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12$\n" +
-	"\x0eis_lag_unknown\x18\b \x01(\bR\fisLagUnknown\"\xd6\x04\n" +
+	"\x0eis_lag_unknown\x18\b \x01(\bR\fisLagUnknown\x12\x1b\n" +
+	"\thas_spare\x18\t \x01(\bR\bhasSpare\x12,\n" +
+	"\x12min_history_copies\x18\n" +
+	" \x01(\rR\x10minHistoryCopies\x122\n" +
+	"\x15missing_history_bytes\x18\v \x01(\x04R\x13missingHistoryBytes\"\xe5\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4872,7 +4980,10 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x120\n" +
 	"\aappends\x18\f \x01(\v2\x16.weir.v1.AppendSummaryR\aappends\x12&\n" +
 	"\x04logs\x18\r \x03(\v2\x12.weir.v1.LogStatusR\x04logs\x12,\n" +
-	"\x12selected_log_count\x18\x0e \x01(\rR\x10selectedLogCount\"T\n" +
+	"\x12selected_log_count\x18\x0e \x01(\rR\x10selectedLogCount\x12,\n" +
+	"\x12min_history_copies\x18\x0f \x01(\rR\x10minHistoryCopies\x122\n" +
+	"\x15missing_history_bytes\x18\x10 \x01(\x04R\x13missingHistoryBytes\x12+\n" +
+	"\x12no_spare_log_count\x18\x11 \x01(\rR\x0fnoSpareLogCount\"T\n" +
 	"\x14GetNodeStatusRequest\x12\x17\n" +
 	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12#\n" +
 	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\"\xad\x01\n" +

@@ -113,10 +113,14 @@ type Log struct {
 	InitialVoters []ids.ReplicaID
 	// Voters is the target Raft configuration. It is the committed one unless Moving is set.
 	Voters []ids.ReplicaID
-	// Retiring replicas are not in Voters, but may still be in the Raft configuration.
+	// Retiring replicas are not in Voters, but may still be in the Raft configuration. They keep their records.
 	Retiring []ids.ReplicaID
 	// Moving is set from a change of Voters until the log has committed that configuration.
 	Moving bool
+	// HomeVoters is nil without a loan; see loan.go. It has the voters that the log returns to, and Moving is set.
+	HomeVoters []ids.ReplicaID
+	// DefersHistory means that the replicas on loan do not fetch the log's old records.
+	DefersHistory bool
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	Settings       Settings
@@ -180,9 +184,9 @@ func NewLog(id ids.LogID, name string, nodes []ids.NodeID) Log {
 }
 
 // StartMove returns a copy of the log whose voters are on nodes. Existing replicas on those nodes are
-// kept, even retiring ones, and all other replicas retire. It may be applied to a log that is moving.
+// kept, even retiring ones, and all other replicas retire. It may be applied to a log that is moving, and ends a loan.
 func (l Log) StartMove(nodes []ids.NodeID) Log {
-	moved := l
+	moved := l.EndLoan()
 	moved.Voters = nil
 	moved.Retiring = nil
 	moved.Moving = true
@@ -207,7 +211,12 @@ func (l Log) StartMove(nodes []ids.NodeID) Log {
 func (l Log) RenewReplica(voter ids.ReplicaID) Log {
 	l.Voters = slices.Clone(l.Voters)
 	l.Moving = true
-	l.Voters[slices.Index(l.Voters, voter)] = ids.NewReplicaID(voter.Node(), l.NextGeneration)
+	renewed := ids.NewReplicaID(voter.Node(), l.NextGeneration)
+	l.Voters[slices.Index(l.Voters, voter)] = renewed
+	if index := slices.Index(l.HomeVoters, voter); index >= 0 {
+		l.HomeVoters = slices.Clone(l.HomeVoters)
+		l.HomeVoters[index] = renewed
+	}
 	l.NextGeneration++
 	return l
 }
@@ -219,11 +228,11 @@ func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 	l.Retiring = nil
 	l.Moving = true
 	l.NextGeneration = max(l.NextGeneration, survivor.Generation()+1)
-	return l
+	return l.EndLoan()
 }
 
 // FinishMove returns a copy of the log without its retiring replicas, whose nodes then delete their data.
-// The caller must have seen Voters committed as the log's Raft configuration.
+// The caller must have seen Voters committed as the log's whole Raft configuration, which releases the others.
 func (l Log) FinishMove() Log {
 	l.Retiring = nil
 	l.Moving = false

@@ -41,6 +41,7 @@ func Rebase(planned catalog.Delta, base, current *catalog.State, concurrent []*c
 // hasSamePlacement compares the fields from which a move is planned. former may be nil.
 func hasSamePlacement(former, log *catalog.Log) bool {
 	return former != nil && slices.Equal(former.Voters, log.Voters) && slices.Equal(former.Retiring, log.Retiring) &&
+		slices.Equal(former.HomeVoters, log.HomeVoters) && former.DefersHistory == log.DefersHistory &&
 		former.Moving == log.Moving && former.NextGeneration == log.NextGeneration && former.ReplicaCount == log.ReplicaCount &&
 		former.Deleting == log.Deleting && len(former.Recoveries) == len(log.Recoveries)
 }
@@ -50,6 +51,8 @@ func copyPlacement(entry catalog.Log, moved *catalog.Log) catalog.Log {
 	entry.Voters = moved.Voters
 	entry.Retiring = moved.Retiring
 	entry.Moving = moved.Moving
+	entry.HomeVoters = moved.HomeVoters
+	entry.DefersHistory = moved.DefersHistory
 	entry.NextGeneration = moved.NextGeneration
 	entry.ReplicaCount = moved.ReplicaCount
 	entry.ShrinkTerm = moved.ShrinkTerm

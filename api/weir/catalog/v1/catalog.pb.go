@@ -497,7 +497,10 @@ type Log struct {
 	// Set from cluster version 4 on.
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
 	// Set from cluster version 4 on.
-	FirstOffset   uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	FirstOffset uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// Set from cluster version 4 on, during a loan.
+	HomeVoters    []uint64 `protobuf:"varint,21,rep,packed,name=home_voters,json=homeVoters,proto3" json:"home_voters,omitempty"`
+	DefersHistory bool     `protobuf:"varint,22,opt,name=defers_history,json=defersHistory,proto3" json:"defers_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +673,20 @@ func (x *Log) GetFirstOffset() uint64 {
 		return x.FirstOffset
 	}
 	return 0
+}
+
+func (x *Log) GetHomeVoters() []uint64 {
+	if x != nil {
+		return x.HomeVoters
+	}
+	return nil
+}
+
+func (x *Log) GetDefersHistory() bool {
+	if x != nil {
+		return x.DefersHistory
+	}
+	return false
 }
 
 type Recovery struct {
@@ -1137,7 +1154,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xf8\x05\n" +
+	" \x01(\tR\fkafkaAddress\"\xc0\x06\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1162,7 +1179,10 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12)\n" +
 	"\x10inherited_limits\x18\x12 \x01(\rR\x0finheritedLimits\x12/\n" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
-	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\"\xb4\x02\n" +
+	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vhome_voters\x18\x15 \x03(\x04R\n" +
+	"homeVoters\x12%\n" +
+	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\"\xb4\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +

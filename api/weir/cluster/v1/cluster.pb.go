@@ -190,7 +190,9 @@ type IdentifyResponse struct {
 	// catalog's leader has yet to confirm its replicas.
 	SuspectsNewReplicas bool `protobuf:"varint,6,opt,name=suspects_new_replicas,json=suspectsNewReplicas,proto3" json:"suspects_new_replicas,omitempty"`
 	// The gRPC address that the node advertises, or empty before v0.3.0.
-	Address       string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
+	// Whether the node's disk is too full for another replica.
+	LacksDiskRoom bool `protobuf:"varint,8,opt,name=lacks_disk_room,json=lacksDiskRoom,proto3" json:"lacks_disk_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *IdentifyResponse) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *IdentifyResponse) GetLacksDiskRoom() bool {
+	if x != nil {
+		return x.LacksDiskRoom
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -1384,8 +1393,10 @@ type ReconcileLeadersResponse struct {
 	NeedsCatalog bool `protobuf:"varint,14,opt,name=needs_catalog,json=needsCatalog,proto3" json:"needs_catalog,omitempty"`
 	// Whether the node has yet to act on the request's version, which may have removals that has_archives omits.
 	ArchivesOutdated bool `protobuf:"varint,15,opt,name=archives_outdated,json=archivesOutdated,proto3" json:"archives_outdated,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many more bytes of replicas the node's disk can take. Unset before v0.4.0.
+	DiskRoomBytes *uint64 `protobuf:"varint,16,opt,name=disk_room_bytes,json=diskRoomBytes,proto3,oneof" json:"disk_room_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
@@ -1509,6 +1520,13 @@ func (x *ReconcileLeadersResponse) GetArchivesOutdated() bool {
 	return false
 }
 
+func (x *ReconcileLeadersResponse) GetDiskRoomBytes() uint64 {
+	if x != nil && x.DiskRoomBytes != nil {
+		return *x.DiskRoomBytes
+	}
+	return 0
+}
+
 // LeaderReport is a leader's view of its log.
 type LeaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1529,7 +1547,13 @@ type LeaderReport struct {
 	// How often each voter has paused in this term, if at all. A pause can be much shorter than a round.
 	PauseCounts map[uint64]uint32 `protobuf:"bytes,9,rep,name=pause_counts,json=pauseCounts,proto3" json:"pause_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Every quorum needs a disk whose fsyncs are too slow for a leadership transfer without missed appends.
-	TransferSlow  bool `protobuf:"varint,10,opt,name=transfer_slow,json=transferSlow,proto3" json:"transfer_slow,omitempty"`
+	TransferSlow bool `protobuf:"varint,10,opt,name=transfer_slow,json=transferSlow,proto3" json:"transfer_slow,omitempty"`
+	// The members that cannot acknowledge an append in time: unreachable, paused, or on a full or hung disk.
+	UnusableReplicas []uint64 `protobuf:"fixed64,11,rep,packed,name=unusable_replicas,json=unusableReplicas,proto3" json:"unusable_replicas,omitempty"`
+	// The members that have not reported to this leader that they have every record.
+	ReplicasWithoutHistory []uint64 `protobuf:"fixed64,12,rep,packed,name=replicas_without_history,json=replicasWithoutHistory,proto3" json:"replicas_without_history,omitempty"`
+	// The size of the log's retained records on a replica that has them all.
+	StoredBytes   uint64 `protobuf:"varint,13,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1656,27 @@ func (x *LeaderReport) GetTransferSlow() bool {
 		return x.TransferSlow
 	}
 	return false
+}
+
+func (x *LeaderReport) GetUnusableReplicas() []uint64 {
+	if x != nil {
+		return x.UnusableReplicas
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetReplicasWithoutHistory() []uint64 {
+	if x != nil {
+		return x.ReplicasWithoutHistory
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 type TransferLeadersRequest struct {
@@ -2826,7 +2871,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12catalog_history_id\x18\x03 \x01(\x04R\x10catalogHistoryId\"\x11\n" +
-	"\x0fIdentifyRequest\"\xf5\x01\n" +
+	"\x0fIdentifyRequest\"\x9d\x02\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2835,7 +2880,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\adisk_id\x18\x04 \x01(\tR\x06diskId\x12.\n" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x15suspects_new_replicas\x18\x06 \x01(\bR\x13suspectsNewReplicas\x12\x18\n" +
-	"\aaddress\x18\a \x01(\tR\aaddress\"\xaf\x03\n" +
+	"\aaddress\x18\a \x01(\tR\aaddress\x12&\n" +
+	"\x0flacks_disk_room\x18\b \x01(\bR\rlacksDiskRoom\"\xaf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2918,7 +2964,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xb7\x05\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xf8\x05\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -2933,11 +2979,13 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x14peer_suspicion_nanos\x18\f \x03(\v2A.weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntryR\x12peerSuspicionNanos\x12!\n" +
 	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x12#\n" +
 	"\rneeds_catalog\x18\x0e \x01(\bR\fneedsCatalog\x12+\n" +
-	"\x11archives_outdated\x18\x0f \x01(\bR\x10archivesOutdated\x1aE\n" +
+	"\x11archives_outdated\x18\x0f \x01(\bR\x10archivesOutdated\x12+\n" +
+	"\x0fdisk_room_bytes\x18\x10 \x01(\x04H\x00R\rdiskRoomBytes\x88\x01\x01\x1aE\n" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xd0\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x12\n" +
+	"\x10_disk_room_bytesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xda\x04\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2949,7 +2997,10 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fcommitted_bytes\x18\b \x01(\x04R\x0ecommittedBytes\x12Q\n" +
 	"\fpause_counts\x18\t \x03(\v2..weir.cluster.v1.LeaderReport.PauseCountsEntryR\vpauseCounts\x12#\n" +
 	"\rtransfer_slow\x18\n" +
-	" \x01(\bR\ftransferSlow\x1a>\n" +
+	" \x01(\bR\ftransferSlow\x12+\n" +
+	"\x11unusable_replicas\x18\v \x03(\x06R\x10unusableReplicas\x128\n" +
+	"\x18replicas_without_history\x18\f \x03(\x06R\x16replicasWithoutHistory\x12!\n" +
+	"\fstored_bytes\x18\r \x01(\x04R\vstoredBytes\x1a>\n" +
 	"\x10PauseCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x01\n" +
@@ -3207,6 +3258,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 	if File_weir_cluster_v1_cluster_proto != nil {
 		return
 	}
+	file_weir_cluster_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
 	file_weir_cluster_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
