@@ -1,6 +1,5 @@
 # Settings of this weir node. docs/settings.md lists them all. Restart the node after a change.
 data-dir: /var/lib/weir
-memory-limit: 1GiB
 
 # As shipped, the node listens on loopback only. For a cluster over several hosts, set these:
 # name: n1

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/admission"
-	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/node/memory"
 )
@@ -17,7 +16,7 @@ func (n *Node) resizeBudgets() {
 		MemoryPercent: 100 - percent, DiskPercent: n.disk.PressurePercent(),
 		SyncLatency: n.health.Load().FindSyncLatency(),
 	})
-	cacheLimitBytes := memory.ComputeBytes(budget.EntryCache, n.config.MemoryLimit, percent)
+	cacheLimitBytes := memory.ComputeCacheBytes(n.config.MemoryLimit, percent, n.pool.CountAccounts())
 	n.SetCacheLimit(cacheLimitBytes)
 	freeCacheBytes := entrycache.ComputeHighWatermark(cacheLimitBytes) - n.ComputeCacheBytes()
 	n.engine.SetBufferLimit(memory.ComputeWriteBufferBytes(n.config.MemoryLimit, percent, freeCacheBytes))

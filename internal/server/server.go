@@ -42,8 +42,8 @@ const (
 	connectionWindowBytes = 16 << 20
 	// A connection holds a write buffer while it waits for a core, so thousands can do so at once.
 	writeBufferBytes = 32 << 10
-	// writeBufferDivisor shrinks it in proportion to Config.MemoryBytes below the default memory limit.
-	writeBufferDivisor = budget.DefaultMemoryBytes / writeBufferBytes
+	// writeBufferDivisor shrinks it in proportion to Config.MemoryBytes below 1 GiB.
+	writeBufferDivisor = (1 << 30) / writeBufferBytes
 	// streamWorkerCount goroutines keep their grown stacks between calls. Any further call gets a new goroutine.
 	streamWorkerCount = 256
 	// maxHeaderBytes limits the metadata of a gRPC call, and the URL and headers of an HTTP request.

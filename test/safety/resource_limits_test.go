@@ -275,7 +275,7 @@ func TestLongIdempotencyWindowIsReportedAndCanBeLowered(t *testing.T) {
 		appendKeys("orders", 700_000)
 	}
 	assert.ErrorContains(t, appendKey("orders"), "--idempotency-window")
-	appendKeys("payments", 100_000)
+	appendKeys("payments", 15_000)
 	assert.NoError(t, appendKey("payments"))
 
 	status, err := n.admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
@@ -285,7 +285,7 @@ func TestLongIdempotencyWindowIsReportedAndCanBeLowered(t *testing.T) {
 	}), "problems=%v", status.Problems)
 	metrics, err := n.node.FetchHTTP(ctx, "/metrics")
 	require.NoError(t, err)
-	assert.Regexp(t, `weir_state_bytes{state="idempotency-keys"} 3\.\d+e\+07`, string(metrics))
+	assert.Regexp(t, `weir_state_bytes{state="idempotency-keys"} [45]\.\d+e\+06`, string(metrics))
 
 	_, err = n.admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: "orders", IdempotencyWindowMs: new(uint64(1000))})
 	require.NoError(t, err)

@@ -21,6 +21,7 @@ func newServeCommand(options *globalOptions) *cobra.Command {
 			if err := config.Load(settingFlags); err != nil {
 				return err
 			}
+			settings.FitMemoryLimit(settingFlags)
 			output := daemon.OpenLogOutput(command.ErrOrStderr(), settings.LogLevel, options.json)
 			command.Root().SetErr(output)
 			return daemon.Run(command.Context(), settings, output)

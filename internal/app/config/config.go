@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
@@ -98,7 +99,7 @@ func (n *Node) NewFlagSet() *pflag.FlagSet {
 func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("node settings", pflag.ContinueOnError)
 	s.BacklogLimitBytes = 64 * MiB
-	s.MemoryLimit = GiB
+	s.MemoryLimit = budget.DefaultMemoryBytes
 	s.MaxAppendBytes = MiB
 	s.SegmentBytes = sequencer.DefaultSegmentBytes
 	flags.String(fileFlagName, "", "YAML file whose keys are the names of node settings")
@@ -107,7 +108,8 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 		"most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
 	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000,
 		"most entries that a replica holds beyond its durably applied index")
-	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
+	flags.Var(&s.MemoryLimit, memoryLimitFlagName, "memory budget of the node, from which its caches and buffers derive; "+
+		"unless set, 7/8 of a container's limit, and otherwise at most 5/8 of the machine's memory")
 	flags.Var(&s.MaxAppendBytes, "max-append-bytes",
 		"largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
 	flags.Var(&s.SegmentBytes, "segment-bytes", "size at which the logs that the node leads seal a segment (64KiB to 1GiB)")

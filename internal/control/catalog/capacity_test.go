@@ -7,7 +7,7 @@ import (
 )
 
 func TestCapacityCoversWhatEveryNodeHolds(t *testing.T) {
-	founder := Node{Name: "n1", MemoryLimitBytes: 128 << 20}
+	founder := Node{Name: "n1", MemoryLimitBytes: 512 << 20}
 	state := NewState("cluster", founder, Token{Name: "a", Hash: "a", Grants: make([]Grant, MaxGrants-1)})
 	require.NoError(t, state.CheckGrantCapacity(1))
 	require.ErrorIs(t, state.CheckGrantCapacity(2), ErrPrecondition)

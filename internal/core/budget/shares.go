@@ -1,7 +1,7 @@
 package budget
 
-// DefaultMemoryBytes is the default memory limit of a node.
-const DefaultMemoryBytes = 1 << 30
+// DefaultMemoryBytes is the default memory limit of a node outside a container, on a machine of 8 GiB or more.
+const DefaultMemoryBytes = 4 << 30
 
 // Share is a part of the memory limit.
 type Share uint8
@@ -12,15 +12,21 @@ const (
 	Undurable
 	Uncommitted
 	ExtraWriteBuffer
+	Replicas
 	WriteBuffer
 	Keys
+	KeyFilters
 	Producers
 	Cursors
+	Catalog
+	Manifests
 	Backlog
 	WALFrame
 	WALLoads
 	PeerQueues
 	Inbox
+	Fetches
+	Backup
 	RunningReads
 	AnonymousRequests
 	ReceivedRequests
@@ -37,13 +43,20 @@ const (
 	ShareCount
 )
 
-// Objects whose number is limited. Each value is the part of the memory limit that one requires. That is several times
-// its own memory, which leaves the rest to the shares.
+// The memory of one item of a share.
 const (
-	// BytesPerReplica is about six times the memory of an idle replica.
+	// IdleReplicaBytes includes the replica's store, and the entries of its manifest that stay in memory.
+	IdleReplicaBytes = 9 << 10
+	// CatalogEntryBytes is for a log with three replicas and a name of up to 32 bytes.
+	CatalogEntryBytes = 384
+)
+
+// Objects whose number is limited. Each value is the part of the memory limit that one requires.
+const (
+	// BytesPerReplica keeps the replicas within the share Replicas.
 	BytesPerReplica = 48 << 10
-	// BytesPerLog is required on every node for each log of the catalog.
-	BytesPerLog = 1 << 10
+	// BytesPerLog is required on every node for each log, and keeps the catalog within the share Catalog.
+	BytesPerLog = 4 << 10
 	// BytesPerCall is for a client's call, which takes 10 KiB while it waits.
 	BytesPerCall = 32 << 10
 	// BytesPerConnection applies to each listener, and to the memory limit above BaseBytes.
@@ -75,32 +88,38 @@ type Definition struct {
 }
 
 var definitions = [ShareCount]Definition{
-	EntryCache:        {1, 4, Shrinkable, "Entry cache", "Durable payloads are evicted, and read back from the WAL"},
+	EntryCache:        {9, 32, Shrinkable, "Entry cache", "Durable payloads are evicted, and read back from the WAL"},
 	Undurable:         {1, 16, Nested, "Payloads that wait for the WAL", "Replicas withhold credit"},
-	Uncommitted:       {1, 16, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
+	Uncommitted:       {1, 32, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
 	ExtraWriteBuffer:  {3, 32, Nested, "What the write buffer borrows while the cache has room", "Apply waits"},
-	WriteBuffer:       {1, 32, Shrinkable, "Write buffer of the segments", "Apply waits"},
-	Keys:              {5, 16, Retained, "Idempotency keys", "A new key gets `BUSY`"},
-	Producers:         {1, 8, Retained, "Producers and their results", "A new producer gets `BUSY`"},
-	Cursors:           {1, 32, Retained, "Cursors", "A new cursor gets `BUSY`"},
-	Backlog:           {1, 4, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
+	Replicas:          {3, 16, Nested, "Replicas, whose memory the entry cache gives up", "New logs are refused"},
+	WriteBuffer:       {1, 64, Shrinkable, "Write buffer of the segments", "Apply waits"},
+	Keys:              {3, 64, Retained, "Idempotency keys", "A new key gets `BUSY`"},
+	KeyFilters:        {17, 128, Retained, "Filters and indexes of key files", "Lookups read the disk"},
+	Producers:         {1, 16, Retained, "Producers and their results", "A new producer gets `BUSY`"},
+	Cursors:           {1, 128, Retained, "Cursors", "A new cursor gets `BUSY`"},
+	Catalog:           {3, 32, Retained, "The catalog", "New logs are refused"},
+	Manifests:         {1, 256, Transient, "Pages of manifests, and indexes of old segments", "They are read from disk again"},
+	Backlog:           {3, 64, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
 	WALFrame:          {1, 16, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
-	WALLoads:          {1, 64, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
-	PeerQueues:        {1, 16, Transient, "Unsent replication frames", "The leader waits for that peer"},
-	Inbox:             {1, 256, Transient, "Received messages of each shard and lane, up to 4 MiB", "The peer waits"},
-	RunningReads:      {1, 16, Transient, "Reads in progress", "The next read waits"},
-	ReceivedRequests:  {1, 16, Transient, "Received gRPC requests", "Connections pause"},
-	AnonymousRequests: {1, 64, Transient, "Bytes received without a credential, a third for each listener", "Connections pause"},
-	DecodedRequests:   {1, 16, Transient, "Decoded requests", "A large request gets `BUSY`"},
-	HTTPBodies:        {1, 32, Transient, "Large HTTP request bodies", "`BUSY`"},
-	Responses:         {1, 32, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
-	Listings:          {1, 32, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
-	Tunnels:           {1, 32, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
-	ForwardedAppends:  {1, 64, Transient, "Appends that an entry node forwards", "`BUSY`"},
+	WALLoads:          {1, 128, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
+	PeerQueues:        {3, 128, Transient, "Unsent replication frames", "The leader waits for that peer"},
+	Inbox:             {1, 128, Transient, "Received messages, up to 4 MiB for each shard and lane", "The peer waits"},
+	Fetches:           {3, 256, Transient, "Ranges that are fetched from other nodes or the object store", "The next fetch waits"},
+	Backup:            {3, 128, Transient, "Objects that are being uploaded", "The next upload waits"},
+	RunningReads:      {1, 64, Transient, "Reads in progress", "The next read waits"},
+	ReceivedRequests:  {3, 128, Transient, "Received gRPC requests", "Connections pause"},
+	AnonymousRequests: {1, 128, Transient, "Bytes received without a credential, a third for each listener", "Connections pause"},
+	DecodedRequests:   {3, 128, Transient, "Decoded requests", "A large request gets `BUSY`"},
+	HTTPBodies:        {3, 256, Transient, "Large HTTP request bodies", "`BUSY`"},
+	Responses:         {1, 64, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
+	Listings:          {1, 128, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
+	Tunnels:           {1, 128, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
+	ForwardedAppends:  {1, 128, Transient, "Appends that an entry node forwards", "`BUSY`"},
 
-	GatewayReceivedRequests: {1, 16, Transient, "Received Kafka requests", "Connections pause"},
-	GatewayDecodedRequests:  {1, 32, Transient, "Decoded Kafka requests", "A large request is refused"},
-	ConsumerGroups:          {1, 16, Transient, "Members of Kafka consumer groups", "A new member is refused"},
+	GatewayReceivedRequests: {1, 64, Transient, "Received Kafka requests", "Connections pause"},
+	GatewayDecodedRequests:  {1, 64, Transient, "Decoded Kafka requests", "A large request is refused"},
+	ConsumerGroups:          {1, 64, Transient, "Members of Kafka consumer groups", "A new member is refused"},
 }
 
 // Definition returns the share's row of the table.

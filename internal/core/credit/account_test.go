@@ -91,7 +91,7 @@ func TestReserveCompletesSomeSuffixes(t *testing.T) {
 }
 
 func TestSharedReserveExistsWhenOneReplicaCouldFillTheNode(t *testing.T) {
-	pool := NewPool(NewLimits(128 << 20))
+	pool := NewPool(NewLimits(680 << 20))
 	accounts := createAccounts(pool, 30)
 	fillAccounts(accounts, func(a *Account) raft.LogSize { return a.FollowerCredit(false, NoReserve) })
 	require.Greater(t, accounts[0].FollowerCredit(false, SharedReserve).Entries, int64(10_000))

@@ -55,6 +55,9 @@ func (p *Pool) ComputeRooms() (rooms Rooms) {
 	return rooms
 }
 
+// CountAccounts returns the number of accounts that are not closed.
+func (p *Pool) CountAccounts() int64 { return p.accountCount.Load() }
+
 // BudgetBytes returns the node's budget for resource.
 func (p *Pool) BudgetBytes(resource Resource) int64 { return p.budgets[resource] }
 

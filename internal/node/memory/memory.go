@@ -27,6 +27,13 @@ func ComputeBytes(share budget.Share, memoryBytes, percent int64) int64 {
 	return share.ComputeBytes(memoryBytes) * max(percent, minCachePercent) / 100
 }
 
+// ComputeCacheBytes returns the size of the entry cache beside replicaCount replicas. Beyond their own share, which a
+// repair may exceed, they take nothing more from it.
+func ComputeCacheBytes(memoryBytes, percent, replicaCount int64) int64 {
+	replicaBytes := min(replicaCount*budget.IdleReplicaBytes, budget.Replicas.ComputeBytes(memoryBytes))
+	return (budget.EntryCache.ComputeBytes(memoryBytes) - replicaBytes) * max(percent, minCachePercent) / 100
+}
+
 // ComputeWriteBufferBytes lends the write buffer up to freeCacheBytes, which may be negative. A full entry cache means
 // that apply is behind, and its tasks are then large enough to be written as they are.
 func ComputeWriteBufferBytes(memoryBytes, percent, freeCacheBytes int64) int64 {

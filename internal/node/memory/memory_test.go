@@ -7,7 +7,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/sys/goruntime"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const memoryBytes = budget.DefaultMemoryBytes
@@ -28,30 +27,28 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 		require.Less(t, sumShares(budget.Retained, limitBytes, 100), runtimeBytes)
 		require.Less(t, sumShares(budget.Shrinkable, limitBytes, 100), runtimeBytes*pressureStartPercent/100,
 			"full caches alone must cause no pressure")
-		require.Less(t, sumShares(budget.Transient, limitBytes, 100)+sumShares(budget.Shrinkable, limitBytes, 0),
-			limitBytes)
-		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100), budget.EntryCache.ComputeBytes(limitBytes))
+		require.Less(t, sumShares(budget.Transient, limitBytes, 100)+sumShares(budget.Shrinkable, limitBytes, 100)+
+			sumShares(budget.Retained, limitBytes, 100), limitBytes)
+		// The write buffer borrows only what is free.
+		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100)-budget.ExtraWriteBuffer.ComputeBytes(limitBytes),
+			budget.EntryCache.ComputeBytes(limitBytes))
 	}
-}
-
-func sumUnshrinkableShares() int64 {
-	return sumShares(budget.Transient, memoryBytes, 100) + sumShares(budget.Shrinkable, memoryBytes, 0)
-}
-
-func TestSharesWithoutKafkaAndTunnelsFitThreeQuarters(t *testing.T) {
-	sumBytes := sumUnshrinkableShares()
-	for _, share := range []budget.Share{
-		budget.Tunnels, budget.GatewayReceivedRequests, budget.GatewayDecodedRequests, budget.ConsumerGroups,
-	} {
-		sumBytes -= share.ComputeBytes(memoryBytes)
-	}
-	require.Less(t, sumBytes, int64(memoryBytes*3/4))
 }
 
 func TestAllSharesFitThreeQuarters(t *testing.T) {
-	knownbug.ExpectFailure(t, "journal-21", func(t require.TestingT) {
-		require.Less(t, sumUnshrinkableShares(), int64(memoryBytes*3/4))
-	})
+	sumBytes := sumShares(budget.Transient, memoryBytes, 100) + sumShares(budget.Shrinkable, memoryBytes, 0)
+	require.Less(t, sumBytes, int64(memoryBytes*3/4))
+}
+
+func TestReplicasAndLogsAtTheirLimitsFitTheirShares(t *testing.T) {
+	require.LessOrEqual(t, int64(memoryBytes/budget.BytesPerReplica*budget.IdleReplicaBytes), budget.Replicas.ComputeBytes(memoryBytes))
+	require.LessOrEqual(t, int64(memoryBytes/budget.BytesPerLog*budget.CatalogEntryBytes), budget.Catalog.ComputeBytes(memoryBytes))
+}
+
+func TestReplicasTakeTheirMemoryFromTheEntryCache(t *testing.T) {
+	require.EqualValues(t, memoryBytes*9/32, ComputeCacheBytes(memoryBytes, 100, 0))
+	require.EqualValues(t, (memoryBytes*9/32-5000*budget.IdleReplicaBytes)/2, ComputeCacheBytes(memoryBytes, 50, 5000))
+	require.EqualValues(t, memoryBytes*3/32, ComputeCacheBytes(memoryBytes, 100, 1_000_000))
 }
 
 func TestSharesFallAtOnceAndRecoverSlowly(t *testing.T) {
@@ -83,8 +80,8 @@ func TestFeedbackKeepsTheHeapWithinTheRuntimeLimit(t *testing.T) {
 }
 
 func TestWriteBufferTakesOnlyWhatTheCacheLeaves(t *testing.T) {
-	require.EqualValues(t, memoryBytes/8, ComputeWriteBufferBytes(memoryBytes, 100, memoryBytes))
-	require.EqualValues(t, memoryBytes/16, ComputeWriteBufferBytes(memoryBytes, 50, memoryBytes))
-	require.EqualValues(t, memoryBytes/32+1000, ComputeWriteBufferBytes(memoryBytes, 100, 1000))
-	require.EqualValues(t, memoryBytes/64, ComputeWriteBufferBytes(memoryBytes, 50, -1))
+	require.EqualValues(t, memoryBytes*7/64, ComputeWriteBufferBytes(memoryBytes, 100, memoryBytes))
+	require.EqualValues(t, memoryBytes*7/128, ComputeWriteBufferBytes(memoryBytes, 50, memoryBytes))
+	require.EqualValues(t, memoryBytes/64+1000, ComputeWriteBufferBytes(memoryBytes, 100, 1000))
+	require.EqualValues(t, memoryBytes/128, ComputeWriteBufferBytes(memoryBytes, 50, -1))
 }

@@ -20,6 +20,7 @@ const (
 	loadBytes          = 1 << 20
 	maxConcurrentLoads = 16
 	maxInboxBytes      = 4 << 20
+	maxInboxCount      = maxShards * transport.LaneCount
 )
 
 // Set holds the shards of one node and their event loop. After Connect, its methods are safe for concurrent use.

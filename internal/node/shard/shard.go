@@ -68,7 +68,7 @@ type pendingWrite struct {
 func newShard(set *Set, cacheBytes int64) *shard {
 	return &shard{
 		set:           set,
-		inbox:         newInbox(set.loop, int(min(budget.Inbox.ComputeBytes(set.config.MemoryLimit), maxInboxBytes))),
+		inbox:         newInbox(set.loop, int(min(budget.Inbox.ComputeBytes(set.config.MemoryLimit)/maxInboxCount, maxInboxBytes))),
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*HostedReplica),

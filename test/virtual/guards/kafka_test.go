@@ -47,14 +47,14 @@ func TestQueuedKafkaRequestsAreCharged(t *testing.T) {
 		fetch.Topics = []kmsg.FetchRequestTopic{
 			{Topic: logName, Partitions: []kmsg.FetchRequestTopicPartition{kmsg.NewFetchRequestTopicPartition()}},
 		}
-		// Each connection queues 4 MB, and the budget is 8 MiB.
+		// Each connection queues 1 MB, and the budget is 2 MiB.
 		clients := make([]*kafkaClient, 8)
 		for index := range clients {
 			client := connectKafka(t, c, n, secret)
 			clients[index] = client
 			go func() {
 				client.sendRequest(fetch, 1)
-				for range 127 {
+				for range 31 {
 					client.sendRequest(&kmsg.MetadataRequest{Version: 1}, 32_000)
 				}
 			}()
