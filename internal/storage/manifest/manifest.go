@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,6 +37,8 @@ type Manifest struct {
 	log  ids.LogID
 	// The entries are in the slots from firstSlot on. The earlier slots have trimmed ones.
 	firstSlot, count int
+	// freeRuns is in the order of the entries, and each precedes one.
+	freeRuns []freeRun
 	// lastResult is that of the last Search.
 	lastResult int
 }
@@ -51,8 +54,10 @@ func Open(file File, log ids.LogID, start Position, accept func(Entry) bool) *Ma
 	m := New(file, log)
 	// Any error only shortens the result.
 	_ = m.scanSlots(slotsPerPage, -1, func(entry Entry) bool {
-		if m.count == 0 && entry.Start.Byte < start.Byte {
+		if isFree := entry == (Entry{}); m.count == 0 && (isFree || entry.Start.Byte < start.Byte) {
 			m.firstSlot++
+		} else if isFree {
+			m.addFreeSlots(m.count, 1)
 		} else if entry.Start == start && accept(entry) {
 			m.count++
 			start = entry.End
@@ -61,6 +66,7 @@ func Open(file File, log ids.LogID, start Position, accept func(Entry) bool) *Ma
 		}
 		return true
 	})
+	m.dropFreeRuns(m.count)
 	return m
 }
 
@@ -104,7 +110,23 @@ func (m *Manifest) Scan(low, high int, visit func(Entry) bool) error {
 	if low < 0 || high < low || high > m.count {
 		panic(fmt.Sprintf("invalid range of a manifest: low=%d high=%d count=%d", low, high, m.count))
 	}
-	return m.scanSlots(m.firstSlot+low, m.firstSlot+high, visit)
+	needsMore := true
+	visitUntilStopped := func(entry Entry) bool {
+		needsMore = visit(entry)
+		return needsMore
+	}
+	for low < high && needsMore {
+		runEnd := high
+		if index := slices.IndexFunc(m.freeRuns, func(run freeRun) bool { return run.index > low }); index >= 0 {
+			runEnd = min(high, m.freeRuns[index].index)
+		}
+		slot := m.getSlot(low)
+		if err := m.scanSlots(slot, slot+runEnd-low, visitUntilStopped); err != nil {
+			return err
+		}
+		low = runEnd
+	}
+	return nil
 }
 
 // Get returns the entry at index.
@@ -140,7 +162,7 @@ func (m *Manifest) Search(isPast func(Entry) bool) (int, error) {
 
 // Append adds entries, which continue the last one. After an error, the list is unchanged.
 func (m *Manifest) Append(entries []Entry) error {
-	err := m.writeSlots(m.firstSlot+m.count, entries)
+	err := m.writeSlots(m.getSlot(m.count), entries)
 	if err == nil {
 		m.count += len(entries)
 	}
@@ -156,33 +178,33 @@ func (m *Manifest) writeSlots(slot int, entries []Entry) error {
 }
 
 // Truncate keeps the first count entries. The file keeps the others until Append overwrites them.
-func (m *Manifest) Truncate(count int) { m.count = min(m.count, count) }
+func (m *Manifest) Truncate(count int) {
+	m.count = min(m.count, count)
+	m.dropFreeRuns(m.count)
+}
 
 // Reset removes all entries, also from the file, whose blocks may be unreadable.
 func (m *Manifest) Reset() error {
-	m.firstSlot, m.count = slotsPerPage, 0
+	m.firstSlot, m.count, m.freeRuns = slotsPerPage, 0, nil
 	return m.file.Shrink(vfs.BlockBytes)
 }
 
 // RemoveFirst removes the first count entries. It moves the others to the front once they fit into the trimmed slots, so
-// the file has at most twice their size and a page. A failure or a crash only prevents the move.
+// the trimmed slots never exceed their size and a page. A failure or a crash only prevents the move.
 func (m *Manifest) RemoveFirst(count int) {
-	m.firstSlot += count
+	m.firstSlot = m.getSlot(count)
 	m.count -= count
+	m.freeRuns = slices.DeleteFunc(m.freeRuns, func(run freeRun) bool { return run.index <= count })
+	for index := range m.freeRuns {
+		m.freeRuns[index].index -= count
+	}
 	if trimmedCount := m.firstSlot - slotsPerPage; trimmedCount < max(m.count, slotsPerPage) {
 		return
 	}
-	for low := 0; low < m.count; low += slotsPerRead {
-		var entries []Entry
-		err := m.Scan(low, min(low+slotsPerRead, m.count), func(entry Entry) bool {
-			entries = append(entries, entry)
-			return true
-		})
-		if err != nil || m.writeSlots(slotsPerPage+low, entries) != nil {
-			return
-		}
+	if m.copyEntries(0, slotsPerPage) != nil {
+		return
 	}
-	m.firstSlot = slotsPerPage
+	m.firstSlot, m.freeRuns = slotsPerPage, nil
 	_ = m.file.Shrink(uint64(m.firstSlot+m.count) * EntrySize)
 }
 

@@ -110,6 +110,7 @@ func (s *Store) attachSegments(names []segmentName) {
 		active.writeCount++
 		s.segments = append(s.segments, s.newSegment(name))
 	}
+	s.updateMissingRanges()
 }
 
 // listLastSegments returns the names of the last segment that has frames and of all later ones, and the end of the stream.

@@ -81,6 +81,7 @@ type Directory struct {
 	mutex sync.Mutex
 	// unopened holds the segments of the stores that are on disk and not open, by log and generation.
 	unopened map[ids.LogID]map[uint64][]segmentName
+	pieces   map[ids.LogID]logPieces
 }
 
 // OpenDirectory creates options.Path if necessary and lists it. It ignores files that it did not name.
@@ -101,6 +102,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		options:  options,
 		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
 		unopened: map[ids.LogID]map[uint64][]segmentName{},
+		pieces:   map[ids.LogID]logPieces{},
 		staging:  newStagingPool(options.BufferBytes),
 		spares:   recycledFilePool{fs: options.FS, path: options.Path},
 	}
@@ -191,6 +193,10 @@ func parseFileName(fileName string) (name Name, segment segmentName, suffix stri
 }
 
 func (d *Directory) addUnopened(name Name, segment segmentName) {
+	if name.Generation == pieceGeneration {
+		d.updatePieces(name.Log, func(pieces *logPieces) { pieces.names = append(pieces.names, segment) })
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.unopened[name.Log] == nil {

@@ -113,8 +113,7 @@ func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame
 		}
 	}
 	if annotation := f.annotation(); len(annotation) > 0 {
-		x.annotations = binary.LittleEndian.AppendUint64(x.annotations, f.offset())
-		x.annotations = append(append(x.annotations, byte(len(annotation))), annotation...)
+		x.annotations = appendAnnotation(x.annotations, f.offset(), annotation)
 	}
 	return isBlockStart
 }
@@ -230,6 +229,10 @@ func (x *index) addKey(key keyEntry) {
 	if x.isSkipped == nil || !x.isSkipped[getBucket(key.keyHash())] {
 		x.keys = append(x.keys, key)
 	}
+}
+
+func appendAnnotation(encoded []byte, offset uint64, annotation []byte) []byte {
+	return append(append(binary.LittleEndian.AppendUint64(encoded, offset), byte(len(annotation))), annotation...)
 }
 
 // decodeAnnotations returns the encoded annotations whose offset is in [from, limit).

@@ -50,6 +50,9 @@ func (v view) listCandidates(keys []keyEntry, keyHash uint32) (candidates []uint
 
 // searchSegment adds the frames of v that have the key's hash, newest first.
 func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
+	if err := v.checkLocal(); err != nil {
+		return false, err
+	}
 	x, err := k.store.loadKeys(v, hashKey(k.key))
 	if err != nil {
 		return false, err

@@ -28,7 +28,7 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 	if isUnchanged {
 		return start // Most trims need no read of the manifest.
 	}
-	if v, err := s.getView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Offset > firstOffset }); err == nil {
+	if v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Offset > firstOffset }); err == nil {
 		return v.start
 	}
 	return start
@@ -58,6 +58,7 @@ func (s *Store) RemoveBefore(start Position) error {
 	trimmed := s.segments[:count]
 	s.segments = slices.Clone(s.segments[count:])
 	isEmpty := s.getStart() == s.getActive().end
+	s.updateMissingRanges()
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
 

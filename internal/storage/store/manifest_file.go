@@ -5,7 +5,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -98,6 +97,9 @@ func (s *Store) openManifest(names []segmentName, extent Extent) (remaining []se
 		if count == 1 {
 			first = getEntryExtent(entry)
 		}
+		if salt(entry.Salt) == missingSalt {
+			s.missing = append(s.missing, getEntryExtent(entry))
+		}
 		if names[nextIndex].start == Position(entry.End) {
 			confirmedCount, confirmedIndex, start, s.retired.first = count, nextIndex, Position(entry.End), first
 		}
@@ -135,6 +137,10 @@ func (s *Store) rebuildManifest() error {
 	if err != nil {
 		return err
 	}
+	for _, missing := range s.ListMissingRanges(Extent{Start: start, End: s.manifestEnd}) {
+		names = append(names, segmentName{missing.Start, missingSalt}) // Its file may be lost.
+	}
+	names = sortNames(names)
 	if len(names) == 0 || names[0].start != start {
 		names = slices.Insert(names, 0, segmentName{start: start})
 	}
@@ -144,9 +150,7 @@ func (s *Store) rebuildManifest() error {
 		listed, end := s.newSegment(names[index]), names[index+1].start
 		entries[index], err = listed.readDescriptor(end)
 		if err != nil {
-			entries[index] = manifest.Entry{
-				Start: manifest.Position(listed.start), End: manifest.Position(end), Salt: uint64(listed.salt), MaxEventTime: math.MaxInt64,
-			}
+			entries[index] = listed.describeUnindexed(end)
 		}
 		listed.close()
 	}

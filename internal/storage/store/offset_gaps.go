@@ -1,9 +1,17 @@
 package store
 
 // VisitOffsetGaps calls visit, in order, for each range [start, end) of offsets that a log's history has skipped. It is
-// for a log whose checkpoints are lost, and omits a gap whose frame is damaged.
+// for a log whose checkpoints are lost, and omits a gap whose frame is damaged or missing.
 func (s *Store) VisitOffsetGaps(visit func(start, end uint64)) error {
-	extent := s.Extent()
+	for _, extent := range s.ListLocalExtents(s.Extent()) {
+		if err := s.visitLocalOffsetGaps(extent, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) visitLocalOffsetGaps(extent Extent, visit func(start, end uint64)) error {
 	for position := extent.Start; position.Byte < extent.End.Byte; {
 		v, err := s.getViewAt(position, extent.End)
 		if err != nil {

@@ -11,6 +11,8 @@ var (
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrTrimmed means that retention has removed the requested data.
 	ErrTrimmed = errors.New("offset was removed by retention")
+	// ErrNotLocal means that the log retains the requested records, and that this replica does not store them.
+	ErrNotLocal = errors.New("retained records are not stored on this node")
 	// ErrDiverged means that a position is not on this replica's stream, so the histories differ.
 	ErrDiverged = errors.New("streams have diverged")
 	// ErrUnconnected means that nothing shows another replica's frames to be part of this replica's stream.

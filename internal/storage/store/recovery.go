@@ -65,6 +65,11 @@ func (s *segment) endsSealedAt(end Position, fileEnd uint64) bool {
 func (s *Store) recoverActive(durable, next Position, lastBlock []byte) error {
 	limit := cmp.Or(next.Byte, math.MaxUint64)
 	active := s.getActive()
+	if active.salt == missingSalt && durable.Byte > active.start.Byte {
+		active.setEnd(durable)
+		s.beginSegment()
+		return nil
+	}
 	active.isEndUnknown = true
 	defer func() { active.isEndUnknown = false }()
 	fileSize, err := active.data.getSize()

@@ -120,9 +120,11 @@ func (s *Store) isSettled(current *segment) bool {
 		!current.hasUnsyncedIndex.Load() && !current.isReused.Load()
 }
 
-// canRetire requires mutex. An unmasked file stays, so that only a node at cluster version 4 writes a manifest.
+// canRetire requires mutex. An unmasked file stays, so that only a node at cluster version 4 writes a manifest. The pieces
+// of a log share a name, and so have none.
 func (s *Store) canRetire(index int) bool {
-	return index < len(s.segments)-residentSegmentCount && s.segments[index].salt != noSalt && s.isSettled(s.segments[index])
+	return index < len(s.segments)-residentSegmentCount && s.segments[index].salt != noSalt && s.isSettled(s.segments[index]) &&
+		s.name.Generation != pieceGeneration
 }
 
 // retireSegments ignores a failure, after which the segments stay in memory. It requires maintenanceMutex.
@@ -171,9 +173,16 @@ func (s *Store) retireSegments() {
 	}
 }
 
+// describeUnindexed returns the manifest entry of a segment of which only the bounds are known.
+func (n segmentName) describeUnindexed(end Position) manifest.Entry {
+	return manifest.Entry{Start: manifest.Position(n.start), End: manifest.Position(end), Salt: uint64(n.salt), MaxEventTime: math.MaxInt64}
+}
+
 // describe returns the manifest entry of a closed segment.
 func (v view) describe() manifest.Entry {
-	if entry, err := v.readDescriptor(v.end); err == nil {
+	if v.salt == missingSalt {
+		return v.describeUnindexed(v.end)
+	} else if entry, err := v.readDescriptor(v.end); err == nil {
 		return entry
 	}
 	x, err := v.store.loadIndex(iosched.WAL, v, summarySection)

@@ -5,6 +5,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/saltmarsh/weir/internal/record"
@@ -20,7 +21,7 @@ type Boundary struct {
 
 // FindBoundary returns the last retained boundary up to limit that is not past, and the first that is. isPast is false for a
 // prefix of the stream, and must use only Offset and Progress. Damaged frames have no boundary. It reads about one index
-// block, in class.
+// block, in class. It returns ErrNotLocal if the last such boundary may lie in a missing range.
 func (s *Store) FindBoundary(
 	ctx context.Context, class iosched.Class, limit Position, isPast func(Boundary) bool,
 ) (last, next Boundary, err error) {
@@ -38,27 +39,46 @@ func (s *Store) FindBoundary(
 	}
 	options := &s.directory.options
 	err = options.Scheduler.Run(ctx, class, int64(options.BlockBytes/2), func() error {
-		// The first frame of the selected block may be damaged, or past by its end offset, which the index lacks.
-		for last.Byte == 0 {
-			from, err := s.findProgressStart(limit, isPast)
-			if err != nil || from == limit {
+		local := s.ListLocalExtents(Extent{Start: s.Extent().Start, End: limit})
+		for index, extent := range slices.Backward(local) {
+			if err := s.scanToBoundary(extent, isPast, visit, &last); err != nil {
 				return err
+			} else if index+1 < len(local) && (next.Byte == 0 || next.Byte > extent.End.Byte) {
+				return s.newNotLocalError(Extent{Start: extent.End, End: local[index+1].Start})
+			} else if last.Byte > 0 {
+				break
 			}
-			if err := s.scanIntactFrames(from, limit, visit); err != nil {
-				return err
-			}
-			limit = from
 		}
 		return nil
 	})
-	return last, next, err
+	if err != nil {
+		return Boundary{}, Boundary{}, err
+	}
+	return last, next, nil
 }
 
-// findProgressStart returns the start of the last index block whose first frame has version 2 and is not past. Without
-// such a block, it returns the start of the first segment of version 2, or limit.
-func (s *Store) findProgressStart(limit Position, isPast func(Boundary) bool) (Position, error) {
-	from := limit
-	low, high, err := s.findProgressRange(limit, isPast)
+// scanToBoundary visits the index blocks of extent, from the last that may begin before the target backward, until visit has
+// set last. extent has no missing range.
+func (s *Store) scanToBoundary(extent Extent, isPast func(Boundary) bool, visit frameVisitor, last *Boundary) error {
+	// The first frame of the selected block may be damaged, or past by its end offset, which the index lacks.
+	for last.Byte == 0 {
+		from, err := s.findProgressStart(extent, isPast)
+		if err != nil || from == extent.End {
+			return err
+		}
+		if err := s.scanIntactFrames(from, extent.End, visit); err != nil {
+			return err
+		}
+		extent.End = from
+	}
+	return nil
+}
+
+// findProgressStart returns the start of the last index block of extent whose first frame has version 2 and is not past.
+// Without such a block, it returns the start of the first segment of version 2, or extent.End.
+func (s *Store) findProgressStart(extent Extent, isPast func(Boundary) bool) (Position, error) {
+	from, limit := extent.End, extent.End
+	low, high, err := s.findProgressRange(extent, isPast)
 	if err != nil {
 		return from, err
 	}
@@ -92,12 +112,14 @@ func (s *Store) findProgressStart(limit Position, isPast func(Boundary) bool) (P
 
 // findProgressRange returns the stream bytes that the manifest leaves for findProgressStart. They cover at most two
 // retired segments.
-func (s *Store) findProgressRange(limit Position, isPast func(Boundary) bool) (low, high uint64, err error) {
+func (s *Store) findProgressRange(extent Extent, isPast func(Boundary) bool) (low, high uint64, err error) {
 	err = s.useManifest(func(m *manifest.Manifest) error {
-		low, high = s.Extent().Start.Byte, limit.Byte
+		low, high = max(s.Extent().Start.Byte, extent.Start.Byte), extent.End.Byte
 		_, err := m.Search(func(entry manifest.Entry) bool {
 			first := Boundary{Position(entry.Start), Progress{entry.LogTime, entry.TotalBytes}}
-			if first.Byte >= limit.Byte || (salt(entry.Salt).hasVersion2() && isPast(first)) {
+			if first.Byte < extent.Start.Byte {
+				return false
+			} else if first.Byte >= extent.End.Byte || (salt(entry.Salt).hasVersion2() && isPast(first)) {
 				high = min(high, first.Byte+1)
 				return true
 			}

@@ -35,8 +35,17 @@ func (s *Store) findSegment(past isPast) int {
 	return max(sort.Search(len(s.segments), func(i int) bool { return past(s.segments[i].start) })-1, 0)
 }
 
-// getView returns the last segment that starts neither past the target nor after limit, or the first one.
-func (s *Store) getView(limit Position, past isPast) (v view, err error) {
+// getView is findView for a reader of frames, and so fails with ErrNotLocal for a missing range.
+func (s *Store) getView(limit Position, past isPast) (view, error) {
+	v, err := s.findView(limit, past)
+	if err != nil {
+		return v, err
+	}
+	return v, v.checkLocal()
+}
+
+// findView returns the last segment that starts neither past the target nor after limit, or the first one.
+func (s *Store) findView(limit Position, past isPast) (v view, err error) {
 	isAfterTarget := func(p Position) bool { return p.Byte > limit.Byte || past(p) }
 	for found := false; !found && err == nil; {
 		v, found, err = s.getResidentView(limit, isAfterTarget)
@@ -77,11 +86,13 @@ func (s *Store) createView(current *segment, limit Position) view {
 
 // getViewAt returns the segment that holds the frame at position.
 func (s *Store) getViewAt(position, limit Position) (view, error) {
-	v, err := s.getView(limit, func(p Position) bool { return p.Byte > position.Byte })
-	if err == nil && position.Byte < v.start.Byte {
-		err = ErrTrimmed
+	v, err := s.findView(limit, func(p Position) bool { return p.Byte > position.Byte })
+	if err != nil {
+		return v, err
+	} else if position.Byte < v.start.Byte {
+		return v, ErrTrimmed
 	}
-	return v, err
+	return v, v.checkLocal()
 }
 
 // explainError reports a read that failed because its segment was trimmed meanwhile as ErrTrimmed.
@@ -155,7 +166,9 @@ func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (
 		return limit, nil
 	}
 	v, err := s.getView(limit, past)
-	if err != nil {
+	if errors.Is(err, ErrNotLocal) && (isExact(v.start) || past(v.start)) {
+		return v.start, nil
+	} else if err != nil {
 		return Position{}, err
 	}
 	from := v.findScanStart(past, func() []Position { return s.loadStarts(v) })
@@ -225,10 +238,10 @@ func (s *Store) CheckPosition(position Position) error {
 }
 
 // visitSegments calls visit for the segments below limit that hold offsets from firstOffset on, newest
-// first, until it returns false.
+// first, until it returns false. That includes missing ranges.
 func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(view) (bool, error)) error {
 	for end := limit; end.Offset > firstOffset; {
-		v, err := s.getView(limit, func(p Position) bool { return p.Byte >= end.Byte })
+		v, err := s.findView(limit, func(p Position) bool { return p.Byte >= end.Byte })
 		if err != nil {
 			return err
 		}
@@ -247,20 +260,30 @@ func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(vie
 // until it returns false. It fails when it reaches a damaged frame that no index covers.
 func (s *Store) ScanAnnotations(firstOffset uint64, limit Position, visit func(annotation []byte) bool) error {
 	return s.visitSegments(firstOffset, limit, func(v view) (bool, error) {
+		if v.salt == missingSalt {
+			return v.scanMissingAnnotations(firstOffset, visit)
+		}
 		x, indexErr := s.loadIndex(iosched.WAL, v, annotationSection)
 		last, hasHole := findLastHole(x.holes, firstOffset, v.limit)
 		annotations, err := decodeAnnotations(x.annotations, max(firstOffset, last.End.Offset), limit.Offset)
 		if err := errors.Join(indexErr, err); err != nil {
 			return false, err
 		}
-		for _, annotation := range slices.Backward(annotations) {
-			if !visit(annotation) {
-				return false, nil
-			}
-		}
-		if hasHole {
+		if !visitBackward(annotations, visit) {
+			return false, nil
+		} else if hasHole {
 			return false, v.newHoleError(last)
 		}
 		return true, nil
 	})
+}
+
+// visitBackward returns false as soon as visit does.
+func visitBackward(annotations [][]byte, visit func(annotation []byte) bool) bool {
+	for _, annotation := range slices.Backward(annotations) {
+		if !visit(annotation) {
+			return false
+		}
+	}
+	return true
 }

@@ -30,14 +30,22 @@ func (s *Store) Split(end, start Position, name Name) (*Store, error) {
 	return s.directory.Open(name, Extent{Start: start, End: start})
 }
 
-// renameTo moves the files of a closed segment to the store called name. A missing index is rebuilt there.
+// renameTo moves a closed segment to the store called name, which is not open.
 func (s *segment) renameTo(name Name) error {
+	err := s.renameFiles(name)
+	if err == nil {
+		s.store.directory.addUnopened(name, s.segmentName)
+	}
+	return err
+}
+
+// renameFiles moves the files of a closed segment to the store called name. A missing index is rebuilt there.
+func (s *segment) renameFiles(name Name) error {
 	directory := s.store.directory
 	path := directory.getSegmentPath(name, s.segmentName)
 	if err := directory.options.FS.Rename(s.data.path, path+dataSuffix); err != nil {
 		return err
 	}
-	directory.addUnopened(name, s.segmentName)
 	_ = directory.options.FS.Rename(s.blocks.path, path+blocksSuffix)
 	_ = directory.options.FS.Rename(s.sealed.path, path+sealedSuffix)
 	return nil

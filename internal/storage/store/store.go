@@ -68,6 +68,8 @@ type Store struct {
 	// segments is contiguous and never empty. The last one is active, and the retired ones precede the first.
 	segments []*segment
 	retired  retiredRange
+	// missing holds the extents of the missing ranges, retired or not, in stream order.
+	missing []Extent
 	// firstOffset is that of the last durable trim, and recordedFirstOffset that in the manifest.
 	firstOffset, recordedFirstOffset uint64
 	// marks holds seek positions among the frames that the active segment has gained since Open: the start of each
@@ -132,6 +134,7 @@ func (s *Store) loadSegments(names []segmentName, extent Extent, lastBlock []byt
 		s.Close()
 		return nil, fmt.Errorf("open store of log %d: %w", s.name.Log, err)
 	}
+	s.updateMissingRanges()
 	return s, nil
 }
 

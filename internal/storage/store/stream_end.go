@@ -1,5 +1,7 @@
 package store
 
+import "slices"
+
 // StreamEnd is what the frames of a store say about the state at its end, for a log whose checkpoints are lost.
 type StreamEnd struct {
 	// RecordsHash is the running hash after the last frame with records.
@@ -17,14 +19,15 @@ type StreamEnd struct {
 	LastSeal *Seal
 }
 
-// DescribeEnd reads the segments from the last one back to the first that has both an intact seal and records.
+// DescribeEnd reads the segments from the last one back to the first that has both an intact seal and records, or to a
+// missing range.
 func (s *Store) DescribeEnd() (StreamEnd, error) {
 	extent := s.Extent()
 	description := StreamEnd{RecordsHash: extent.End.Hash}
 	var hasRecords bool
 	end := extent.End
 	for end.Byte > extent.Start.Byte && (description.LastSeal == nil || !hasRecords) {
-		v, err := s.getView(extent.End, func(p Position) bool { return p.Byte >= end.Byte })
+		v, err := s.findView(extent.End, func(p Position) bool { return p.Byte >= end.Byte })
 		if err != nil {
 			return description, err
 		}
@@ -53,7 +56,9 @@ func (s *Store) DescribeEnd() (StreamEnd, error) {
 	if !description.HasProgress {
 		return description, nil
 	}
-	err := s.scanIntactFrames(extent.Start, extent.End, func(start Position, f frame) bool {
+	local := s.ListLocalExtents(extent)
+	first := local[slices.IndexFunc(local, func(current Extent) bool { return current.Start != current.End })]
+	err := s.scanIntactFrames(first.Start, first.End, func(start Position, f frame) bool {
 		totalBytes := f.progress().TotalBytes
 		description.FirstTotalBytes = totalBytes - min(totalBytes, uint64(len(f.records()))+start.Byte-extent.Start.Byte)
 		return false

@@ -235,7 +235,8 @@ func (s *Store) needsSeal(current *segment) bool {
 	options := &s.directory.options
 	isShort := !current.salt.hasVersion2() && current.recentStart == current.start &&
 		current.end.Byte-current.start.Byte < options.SegmentBytes
-	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty()
+	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty() &&
+		current.salt != missingSalt
 }
 
 // seal writes the sealed index of a closed, durable segment. The next batch syncs it and removes the block file. It

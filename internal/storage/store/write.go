@@ -194,6 +194,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	s.readHints = nil
 	s.clearDamage(end.Byte, ^uint64(0))
 	s.truncationCount++
+	s.updateMissingRanges()
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	s.mutex.Unlock()
 	s.flushMutex.Unlock()

@@ -1,0 +1,101 @@
+package manifest
+
+// The segments of a missing range arrive newest first, so each is inserted directly after the entry of that range. Free
+// slots before that entry make an insertion cost one write.
+
+import "slices"
+
+// freeRun is a run of unused slots before the entry at index. In the file, they hold the zero Entry.
+type freeRun struct{ index, slotCount int }
+
+// getSlot returns the slot of the entry at index.
+func (m *Manifest) getSlot(index int) int {
+	slot := m.firstSlot + index
+	for _, run := range m.freeRuns {
+		if run.index <= index {
+			slot += run.slotCount
+		}
+	}
+	return slot
+}
+
+// addFreeSlots adds slotCount, which may be negative, to the run before index. No run may follow a new one.
+func (m *Manifest) addFreeSlots(index, slotCount int) {
+	if runIndex := m.findFreeRun(index); runIndex >= 0 {
+		m.freeRuns[runIndex].slotCount += slotCount
+	} else {
+		m.freeRuns = append(m.freeRuns, freeRun{index, slotCount})
+	}
+	m.freeRuns = slices.DeleteFunc(m.freeRuns, func(run freeRun) bool { return run.slotCount == 0 })
+}
+
+// findFreeRun returns the index in freeRuns of the run before the entry at index, or -1.
+func (m *Manifest) findFreeRun(index int) int {
+	return slices.IndexFunc(m.freeRuns, func(run freeRun) bool { return run.index == index })
+}
+
+// dropFreeRuns forgets the runs from the one before index on.
+func (m *Manifest) dropFreeRuns(index int) {
+	m.freeRuns = slices.DeleteFunc(m.freeRuns, func(run freeRun) bool { return run.index >= index })
+}
+
+// ReplaceEnd makes entry, which ends where the entry at index does, take over all or the end of that one. After an error the
+// caller must Reset.
+func (m *Manifest) ReplaceEnd(index int, entry Entry) error {
+	shortened, err := m.Get(index)
+	if err != nil {
+		return err
+	} else if shortened.Start == entry.Start {
+		return m.writeSlots(m.getSlot(index), []Entry{entry})
+	}
+	if m.findFreeRun(index) < 0 {
+		if err := m.createFreeRun(index); err != nil {
+			return err
+		}
+	}
+	shortened.End = entry.Start
+	if err := m.writeSlots(m.getSlot(index)-1, []Entry{shortened, entry}); err != nil {
+		return err
+	}
+	for runIndex := m.findFreeRun(index) + 1; runIndex < len(m.freeRuns); runIndex++ {
+		m.freeRuns[runIndex].index++
+	}
+	m.addFreeSlots(index, -1)
+	m.count++
+	return nil
+}
+
+// createFreeRun copies the entries from index on beyond the last one. It frees at least as many slots as it copies.
+func (m *Manifest) createFreeRun(index int) error {
+	slot := m.getSlot(index)
+	newSlot := max(m.getSlot(m.count), slot+slotsPerPage)
+	if err := m.copyEntries(index, newSlot); err != nil {
+		return err
+	}
+	m.dropFreeRuns(index)
+	m.addFreeSlots(index, newSlot-slot)
+	for ; slot < newSlot; slot += slotsPerRead {
+		if err := m.writeSlots(slot, make([]Entry, min(slotsPerRead, newSlot-slot))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyEntries writes the entries from index on to consecutive slots, which the list does not use.
+func (m *Manifest) copyEntries(index, slot int) error {
+	for low := index; low < m.count; low += slotsPerRead {
+		var entries []Entry
+		err := m.Scan(low, min(low+slotsPerRead, m.count), func(entry Entry) bool {
+			entries = append(entries, entry)
+			return true
+		})
+		if err == nil {
+			err = m.writeSlots(slot+low-index, entries)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
