@@ -37,12 +37,27 @@ func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequenc
 	}
 	if err == nil {
 		err = decodeErr
+	} else if errors.Is(err, store.ErrNotLocal) {
+		err = errors.Join(store.ErrCorrupt, err) // The result of AnnotateKeys is lost.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load idempotency keys: %w", err)
 	}
 	slices.Reverse(keys)
 	return keys, nil
+}
+
+// AnnotateKeys returns what LoadKeys needs of a missing range, given its part of the result. It is nil if no key is live.
+func (s *State) AnnotateKeys(keys []sequencer.Key) *store.Annotations {
+	if !s.Sequencer.IsKeyLive(&s.LastKey) {
+		return nil
+	}
+	annotations := &store.Annotations{FirstOffset: s.FirstKeyOffset}
+	var encoded [sequencer.EncodedKeyBytes]byte
+	for index := range keys {
+		annotations.Add(keys[index].Offset, sequencer.AppendKey(encoded[:0], &keys[index]))
+	}
+	return annotations
 }
 
 // DropUnreadableKeys makes LoadKeys begin after the last segment whose keys are unreadable, and returns its result.

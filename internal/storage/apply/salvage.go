@@ -40,7 +40,7 @@ func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow 
 		key, err := sequencer.DecodeKey(annotation)
 		return err == nil && records.AddKey(key, keyWindow)
 	})
-	if scanErr != nil && !errors.Is(scanErr, store.ErrCorrupt) {
+	if scanErr != nil && !errors.Is(scanErr, store.ErrCorrupt) && !errors.Is(scanErr, store.ErrNotLocal) {
 		return nil, scanErr
 	}
 	state := &State{

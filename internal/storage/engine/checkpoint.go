@@ -353,7 +353,7 @@ func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, stat
 	return saved, t.options.WAL.Write(batch)
 }
 
-// removeObsoleteFiles removes trimmed segments, an obsolete key file, and a staged store that apply has overtaken.
+// removeObsoleteFiles removes trimmed segments, obsolete pieces and key files, and a staged store that apply has overtaken.
 func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	log := job.log
 	err := job.primary.RemoveBefore(job.start)
@@ -362,6 +362,7 @@ func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	}
 	// An install that holds importMutex is waiting for this checkpoint.
 	if log.importMutex.TryLock() {
+		err = errors.Join(err, c.removeObsoletePieces(log))
 		if log.getImportStore() == job.primary {
 			err = errors.Join(err, log.replaceStaged(nil))
 		}

@@ -20,6 +20,7 @@
 //   - Files are removed only after a durable WAL record has stopped referring to them.
 //   - A segment is converted only after a durable checkpoint has the log's upgrade entry.
 //   - Only a committed trim moves a log's first offset. The absence of local records never does.
+//   - Only the install of a tail adds a missing range, and never for an entry that the replica has acknowledged.
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
 //   - A failed fsync is never retried. It stops the engine through Options.OnFailure.
 //   - A full disk stalls apply and checkpoints, and loses nothing. A committed trim still removes files.

@@ -32,8 +32,8 @@ var (
 	ErrStaleSnapshot = errors.New("snapshot is not ahead of the replica")
 	// ErrIncompleteSnapshot means that the imported bytes do not cover the snapshot.
 	ErrIncompleteSnapshot = errors.New("imported bytes do not cover the snapshot")
-	// ErrNotLocal means that the log retains the requested records, and that this replica does not store them.
-	ErrNotLocal = errors.New("retained records are not stored on this node")
+	// ErrNotLocal is store.ErrNotLocal.
+	ErrNotLocal = store.ErrNotLocal
 	// ErrNotApplied means that the requested offset is not an applied append boundary.
 	ErrNotApplied = errors.New("offset is not an applied append boundary")
 )
@@ -59,6 +59,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnDamage is that of store.Options.
 	OnDamage func(ids.LogID, error)
+	// OnMissingRange, if not nil, receives a log that has a missing range after Open or an install. It must not block.
+	OnMissingRange func(ids.LogID)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -73,6 +75,8 @@ type Listener interface {
 	// OnSnapshotReady reports that the store durably covers checkpoint, and that apply and checkpoints are
 	// suspended. The node writes the WAL snapshot record, and must then call Engine.FinishInstall.
 	OnSnapshotReady(log ids.LogID, checkpoint checkpoint.Checkpoint, keys sequencer.KeySuffix)
+	// OnHistoryComplete reports that pieces or trims have durably ended the last missing range. Only an install adds one.
+	OnHistoryComplete(log ids.LogID)
 }
 
 // Engine stores the committed entries of all replicas on a node. All methods are safe for concurrent use.

@@ -93,6 +93,7 @@ func (c *checkpointer) removeTrimmedSegments(log *appliedLog, trim stalledTrim) 
 		return err
 	}
 	if log.publishStart(start, firstKeyOffset) {
+		log.maybeCompleteHistory()
 		c.logRemovalError(log, primary.RemoveBefore(start))
 	}
 	return nil

@@ -40,6 +40,8 @@ type appliedLog struct {
 	staged atomic.Pointer[store.Store]
 	// wasTruncated means that imported bytes were dropped since the last ImportPosition.
 	wasTruncated atomic.Bool
+	// lacksHistory means that the listener knows of a missing range.
+	lacksHistory atomic.Bool
 
 	// reportMutex orders the calls of OnApplied and OnCheckpoint, and guards reportedIndex, the highest index
 	// that the listener knows to be applied.
@@ -155,6 +157,9 @@ func (e *Engine) Open(
 		}
 		e.logChanged.Broadcast()
 		e.mutex.Unlock()
+		if err == nil {
+			e.beginMissingHistory(log)
+		}
 		done(keys, err)
 		e.resume(log)
 	})
@@ -192,6 +197,8 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		e.logRemovalError(log, e.directory.RemoveKeyFile(log.id))
 	}
 	log.publishView(log.primary, state)
+	log.trimExpiredRange()
+	e.logRemovalError(log, e.removeObsoletePieces(log))
 	return state.LoadKeys(log.primary)
 }
 
@@ -295,13 +302,13 @@ func (e *Engine) removeFiles(id ids.LogID) (err error) {
 	for generation := range e.directory.ListStores(id) {
 		err = errors.Join(err, e.directory.Remove(store.Name{Log: id, Generation: generation}))
 	}
-	return errors.Join(err, e.directory.RemoveKeyFile(id))
+	return errors.Join(err, e.directory.RemoveKeyFile(id), e.directory.RemovePieces(id, nil))
 }
 
 // RemoveOrphans removes the files of logs that are not open, which a crash during Delete leaves behind. Call
 // it once the node has opened every replica that it should host. It blocks on disk.
 func (e *Engine) RemoveOrphans() (err error) {
-	for _, id := range slices.Concat(e.directory.ListLogs(), e.directory.ListKeyFileLogs()) {
+	for _, id := range slices.Concat(e.directory.ListLogs(), e.directory.ListKeyFileLogs(), e.directory.ListPieceLogs()) {
 		e.orphanMutex.Lock()
 		e.mutex.Lock()
 		isOrphan := e.logs[id] == nil && !e.isStopped

@@ -16,10 +16,12 @@ import (
 // Status describes a log as of its applied index.
 type Status struct {
 	AppliedIndex uint64
-	// FirstOffset and NextOffset bound the log's records. The replica stores those from FirstLocalOffset on.
+	// FirstOffset and NextOffset bound the log's records. The replica stores all from FirstLocalOffset on.
 	FirstOffset, FirstLocalOffset, NextOffset uint64
 	// StoredBytes is the size of the retained stream.
 	StoredBytes uint64
+	// MissingBytes estimates the part of it that is in ListMissingRanges. It is 0 only if there is no such range.
+	MissingBytes uint64
 	// UnappliedBytes is the size of the stored frames beyond it, such as those of a snapshot transfer.
 	UnappliedBytes uint64
 	// EndByte is the position at which the stream ends.
@@ -41,10 +43,11 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 		extent := staged.Extent()
 		unappliedBytes += extent.End.Byte - extent.Start.Byte
 	}
+	local := v.store.ListLocalExtents(v.extent)
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
-		FirstLocalOffset: max(v.firstOffset, v.extent.Start.Offset),
-		StoredBytes:      v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
+		FirstLocalOffset: max(v.firstOffset, local[len(local)-1].Start.Offset), MissingBytes: v.countMissingBytes(),
+		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
 		HasDamage: len(v.listDamage()) > 0,
 	}, nil
 }

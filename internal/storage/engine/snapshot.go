@@ -203,17 +203,23 @@ func (im *importer) truncatePrimary(log *appliedLog) error {
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
 // FinishInstall. Once the listener has been called, ctx no longer interrupts it.
 func (im *importer) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	return im.installCheckpoint(ctx, id, checkpoint, false)
+	return im.installCheckpoint(ctx, id, checkpoint, false, im.installWhole)
 }
 
 // InstallSalvage is Install for a result of CreateSalvageCheckpoint. A failure keeps the frames, which may be the only
 // copy.
 func (im *importer) InstallSalvage(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	return im.installCheckpoint(ctx, id, checkpoint, true)
+	return im.installCheckpoint(ctx, id, checkpoint, true, im.installWhole)
 }
 
+func (im *importer) installWhole(log *appliedLog, state apply.State, firstKeyOffset uint64) error {
+	return im.installState(log, state, firstKeyOffset, nil)
+}
+
+// installCheckpoint calls install, which ends with installState, while the log is suspended.
 func (im *importer) installCheckpoint(
 	ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint, isSalvage bool,
+	install func(log *appliedLog, state apply.State, firstKeyOffset uint64) error,
 ) error {
 	state, err := apply.DecodeState(checkpoint)
 	if err != nil {
@@ -232,7 +238,7 @@ func (im *importer) installCheckpoint(
 		if !isSalvage && raft.IsSameTermGeneration(log.state.Term, state.Term) {
 			firstKeyOffset = log.state.Sequencer.NextOffset()
 		}
-		err := im.installState(log, state, firstKeyOffset)
+		err := install(log, state, firstKeyOffset)
 		if isSalvage {
 			return err
 		}
@@ -276,11 +282,18 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 	return im.waitForUnsyncedBytes(ctx, log, 0)
 }
 
-// installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.
-func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOffset uint64) error {
+func (l *appliedLog) checkAhead(state *apply.State) error {
+	if appliedIndex := l.view.Load().index; state.Index <= appliedIndex {
+		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.Index, appliedIndex)
+	}
+	return nil
+}
+
+// installState runs while the log is suspended. It passes on tail, and the keys from firstKeyOffset on.
+func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOffset uint64, tail *checkpoint.Tail) error {
 	previous := log.view.Load()
-	if state.Index <= previous.index {
-		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.Index, previous.index)
+	if err := log.checkAhead(&state); err != nil {
+		return err
 	}
 	target, err := log.findCoveringStore(&state)
 	if err != nil {
@@ -302,6 +315,7 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
+	checkpoint.Tail, checkpoint.LacksHistory = tail, len(log.view.Load().listMissingRanges()) > 0
 	log.listener.OnSnapshotReady(log.id, checkpoint, sequencer.KeySuffix{FirstOffset: firstKeyOffset, Keys: keys})
 	if err := im.waitForInstallResult(log, state.Index); err != nil {
 		log.view.Store(previous)
@@ -319,6 +333,8 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 		err = previous.store.Remove()
 	}
 	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.Extent.Start), im.directory.RemoveKeyFile(log.id)))
+	im.logRemovalError(log, im.removeObsoletePieces(log))
+	im.beginMissingHistory(log)
 	return nil
 }
 

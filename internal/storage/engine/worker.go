@@ -100,6 +100,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 	}
 	log.isAhead = false
 	log.publishView(log.primary, state)
+	log.maybeCompleteHistory()
 	return state.Extent.Start != before.Start, nil
 }
 

@@ -5,6 +5,7 @@ package store
 // the names keep it across restarts and in archives, the manifest lists it, and a trim removes it. piece.go fills it.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -130,26 +131,24 @@ func (s *segment) encodeAnnotations(annotations *Annotations, endOffset uint64) 
 func (v view) scanMissingAnnotations(firstOffset uint64, visit func(annotation []byte) bool) (needsMore bool, err error) {
 	const headerSize = 2 * 8
 	sizeBytes, err := v.sealed.getSize()
-	if err != nil {
-		return false, err
+	if err != nil || sizeBytes == 0 {
+		return false, cmp.Or(err, v.checkLocal())
 	}
 	data, err := v.sealed.readAt(make([]byte, sizeBytes), 0)
 	if err != nil {
 		return false, err
 	}
-	// No replica asks for annotations that it has not stored, so their absence is damage.
-	lossErr := errors.Join(ErrCorrupt, v.checkLocal())
 	bodySize := len(data) - checksumSize
 	if bodySize < headerSize || binary.LittleEndian.Uint64(data[8:]) < v.end.Offset ||
 		xxh3.HashSeed(data[:bodySize], v.getSectionSeed(v.start, annotationSection)) != binary.LittleEndian.Uint64(data[bodySize:]) {
-		return false, fmt.Errorf("%s: %w", v.sealed.path, lossErr)
+		return false, fmt.Errorf("%s: %w: %w", v.sealed.path, ErrCorrupt, v.checkLocal())
 	}
 	firstOffset = max(firstOffset, v.start.Offset)
 	annotations, err := decodeAnnotations(data[headerSize:bodySize], firstOffset, v.end.Offset)
 	if err != nil || !visitBackward(annotations, visit) {
 		return false, err
 	} else if firstOffset < binary.LittleEndian.Uint64(data) {
-		return false, lossErr
+		return false, v.checkLocal()
 	}
 	return true, nil
 }
