@@ -160,6 +160,8 @@ func (n *testNode) HandleDataLoss(error)                                      {}
 func (n *testNode) OnCheckpoint(ids.LogID, uint64)                            {}
 func (n *testNode) OnApplied(log ids.LogID, _ uint64)                         { n.applied[log] <- struct{}{} }
 
+func (n *testNode) OnHistoryComplete(ids.LogID) {}
+
 func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, _ sequencer.KeySuffix) {
 	batch := wal.NewBatch()
 	batch.AddSnapshot(log, ids.NewReplicaID(n.id, 1), saved.Index, checkpoint.Append(nil, &saved), false)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -157,7 +158,9 @@ type testNode struct {
 	mutex                 sync.Mutex
 	applied, checkpointed map[ids.LogID]uint64
 	installedKeys         sequencer.KeySuffix
+	installed             checkpoint.Checkpoint
 	refusesSnapshots      bool
+	completionCount       atomic.Int64
 }
 
 func startNode(t testing.TB, fs vfs.FS) *testNode {
@@ -211,11 +214,13 @@ func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, k
 		return
 	}
 	n.OnApplied(log, saved.Index)
-	n.installedKeys = keys
+	n.installed, n.installedKeys = saved, keys
 	batch := wal.NewBatch()
 	batch.AddSnapshot(log, testReplica, saved.Index, checkpoint.Append(nil, &saved), false)
 	n.wal.Submit(batch, func(err error) { n.FinishInstall(log, err == nil) })
 }
+
+func (n *testNode) OnHistoryComplete(ids.LogID) { n.completionCount.Add(1) }
 
 func (n *testNode) getIndex(indexes map[ids.LogID]uint64, log ids.LogID) uint64 {
 	n.mutex.Lock()

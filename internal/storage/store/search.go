@@ -43,11 +43,12 @@ func (s *Store) FindBoundary(
 		for index, extent := range slices.Backward(local) {
 			if err := s.scanToBoundary(extent, isPast, visit, &last); err != nil {
 				return err
+			} else if last.Byte == 0 && index > 0 {
+				continue
 			} else if index+1 < len(local) && (next.Byte == 0 || next.Byte > extent.End.Byte) {
 				return s.newNotLocalError(Extent{Start: extent.End, End: local[index+1].Start})
-			} else if last.Byte > 0 {
-				break
 			}
+			break
 		}
 		return nil
 	})
