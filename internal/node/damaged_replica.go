@@ -56,6 +56,7 @@ func (n *Node) restartDamagedReplica(log ids.LogID) error {
 			return
 		}
 		config.Keys = keys
+		config.Checkpoint.LacksHistory = n.engine.LacksHistory(log)
 		hosted.Start(*config, func(err error) { started <- err })
 	})
 	select {

@@ -119,7 +119,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 			finish(err)
 			return
 		}
-		config.Keys = keys
+		config.Keys, config.Checkpoint.LacksHistory = keys, n.engine.LacksHistory(spec.Log)
 		hosted.Start(config, finish)
 	})
 }

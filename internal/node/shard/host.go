@@ -180,6 +180,10 @@ func (h *HostedReplica) OnSnapshotReady(_ ids.LogID, saved checkpoint.Checkpoint
 	h.Post(func(r *replica.Replica) { r.OnSnapshotReady(saved, keys) })
 }
 
+func (h *HostedReplica) OnHistoryComplete(ids.LogID) {
+	h.Post(func(r *replica.Replica) { r.OnHistoryComplete() })
+}
+
 func (h *HostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
 	request := snapshot.Request{
 		Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent,
