@@ -24,7 +24,7 @@ var (
 	ErrInvalid = errors.New("invalid request")
 	// ErrConditionFailed means that the expected offset was not the log's next offset, Error.NextOffset.
 	ErrConditionFailed = errors.New("condition failed")
-	// ErrIdempotencyConflict means that the idempotency key was used with another payload.
+	// ErrIdempotencyConflict means that the idempotency key was used with another payload, at Error.OriginalOffset.
 	ErrIdempotencyConflict = errors.New("idempotency key conflict")
 	// ErrOffsetOutOfRange means that the offset is not between Error.FirstOffset and Error.NextOffset:
 	// retention has removed it, the log ends before it, or it is from before a forced recovery.
@@ -51,6 +51,8 @@ type Error struct {
 	FirstOffset uint64
 	// NextOffset is the end of the log, with ErrConditionFailed and ErrOffsetOutOfRange.
 	NextOffset uint64
+	// OriginalOffset is that of the first record that the key has stored, with ErrIdempotencyConflict.
+	OriginalOffset uint64
 	// RecoveryGeneration is not 0 if a forced recovery of the log is the cause of ErrOffsetOutOfRange. The records from
 	// RecoveryOffset on may then differ from those that were read before, and the two offsets above are not set.
 	RecoveryGeneration uint32
@@ -105,6 +107,7 @@ func convertFailure(failure *weirv1.Error) *Error {
 		FirstOffset: failure.FirstOffset,
 		NextOffset:  failure.NextOffset,
 
+		OriginalOffset: failure.OriginalOffset,
 		RecoveryGeneration: failure.RecoveryGeneration,
 		RecoveryOffset:     failure.RecoveryOffset,
 	}

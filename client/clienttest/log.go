@@ -42,7 +42,7 @@ var outcomeCodes = map[sequencer.Outcome]weirv1.ErrorCode{
 }
 
 func (l *logState) commitPayload(payload []byte) (sequencer.Result, *weirv1.Error) {
-	const term, idempotencyWindow = 1, 2 * time.Minute
+	const term, idempotencyWindow = 1, 24 * time.Hour
 	var decoded sequencer.Payload
 	if decoded.Decode(payload) == nil {
 		decoded.Stamp(payload, time.Now().UnixNano(), 0, idempotencyWindow)
@@ -50,9 +50,13 @@ func (l *logState) commitPayload(payload []byte) (sequencer.Result, *weirv1.Erro
 	l.lastIndex++
 	result := l.sequencer.Sequence(l.lastIndex, term, payload)
 	if code, failed := outcomeCodes[result.Outcome]; failed {
-		return result, &weirv1.Error{
-			Code: code, Message: result.Outcome.String(), NextOffset: result.Offset, CommitIndex: l.lastIndex,
+		failure := &weirv1.Error{Code: code, Message: result.Outcome.String(), CommitIndex: l.lastIndex}
+		if result.Outcome == sequencer.OutcomeKeyConflict {
+			failure.OriginalOffset = result.Offset
+		} else {
+			failure.NextOffset = result.Offset
 		}
+		return result, failure
 	}
 	return result, nil
 }

@@ -20,6 +20,7 @@ func (n *Node) newFetcher() *fetcher.Fetcher {
 		Store:             snapshotStore{n.engine, n},
 		Scheduler:         n.disk,
 		FindPlacements:    n.findPlacements,
+		OpenFile:          n.openKeyFileRequest,
 		GetHostedReplica:  n.FindReplicaID,
 		GetClusterVersion: n.config.GetClusterVersion,
 		Logger:            n.config.Logger,

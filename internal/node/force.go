@@ -124,6 +124,9 @@ func (n *Node) ForceSoleVoter(
 	if err := n.archiveRunsAfterDamage(log, logName, endOffset); err != nil {
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
+	if err := n.acceptKeyLoss(ctx, log); err != nil {
+		return fmt.Errorf("complete the key files of log=%d: %w", log, err)
+	}
 	err = n.ModifyReplica(log, func(r *replica.Replica) {
 		r.ForceSoleVoter(minGeneration)
 	})
@@ -162,6 +165,9 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	keyWindow := cmp.Or(settings.IdempotencyWindow, replica.DefaultKeyWindow)
 	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
 	if err != nil {
+		return err
+	}
+	if err := n.adoptKeyFiles(log, &checkpoint, status.LastIndex == 0); err != nil {
 		return err
 	}
 	checkpoint.Term = max(checkpoint.Term, status.Term)

@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/keyfiles"
 	"github.com/saltmarsh/weir/internal/node/memory"
 	"github.com/saltmarsh/weir/internal/node/reader"
 	"github.com/saltmarsh/weir/internal/node/shard"
@@ -59,6 +60,7 @@ type Node struct {
 	admission  *admission.Shared
 	wal        *wal.WAL
 	engine     *engine.Engine
+	keyFiles   *keyfiles.Manager
 	archives   *archive.Directory
 	transport  *transport.Transport
 	peers      peerSets
@@ -175,7 +177,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err != nil {
 		return nil, markStateLoss(fmt.Errorf("open the WAL: %w", err))
 	}
-	if err := n.inheritStore(storeDirectory); err != nil {
+	if err := errors.Join(n.openKeyFiles(), n.inheritStore(storeDirectory)); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}
 	n.config.Logger.Info("opened the WAL", "clean_stop", recovered.IsCleanStop,
@@ -286,6 +288,7 @@ func (n *Node) Close() error {
 		n.engine.Stop()
 		n.snapshots.Close()
 		n.transfers.Close()
+		n.keyFiles.Close()
 		engineErr := n.engine.Close()
 		n.background.Wait()
 		n.closeErr = errors.Join(engineErr, n.wal.Close())

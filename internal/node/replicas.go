@@ -105,6 +105,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	}
 	delete(n.recovered, spec.Log)
 	hosted = n.RegisterReplica(spec.Log, spec.Replica, spec.OtherReplicas, spec.RecoveryPoints)
+	config.KeyFiles = n.keyFiles.OpenLog(spec.Log, spec.Replica, hosted.Post)
 	if n.archives.Contains(archive.FormatID(spec.Log, spec.Replica)) {
 		finish(errArchived)
 		return
@@ -178,6 +179,7 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 		if err == nil {
 			n.removeDivergenceMark(log)
 			n.removeRecoveryMark(log, id)
+			err = n.keyFiles.DeleteLog(log)
 		}
 		return err
 	case <-n.ctx.Done():
@@ -194,7 +196,7 @@ func (n *Node) RemoveOrphans() error {
 		return nil
 	}
 	n.hasRemovedOrphans.Store(true)
-	return n.engine.RemoveOrphans()
+	return errors.Join(n.engine.RemoveOrphans(), n.keyFiles.RemoveOrphans())
 }
 
 // hasStoppedReplicas requires lifecycleMutex.

@@ -36,6 +36,7 @@ func (n *Node) scrubReplicas() {
 		verifiedBytes = 0
 		for log := range n.IterateLogs {
 			n.scrubReplica(log, iosched.Maintenance)
+			verifiedBytes += n.verifyKeyFiles(log, iosched.Maintenance)
 			if status, err := n.engine.Status(log); err == nil {
 				verifiedBytes += status.StoredBytes
 			}

@@ -17,6 +17,9 @@ const minEncodedEntryBytes = 3
 // An array of entries has room for the messages that follow: one for each typicalEntryBytes, up to maxSpareEntries.
 const typicalEntryBytes, maxSpareEntries = 512, 128
 
+// keyFileEndBit is set in the type of an append response that ends with LocalStatus.KeyFileEnd.
+const keyFileEndBit = 0x80
+
 // ErrMalformed means that bytes are not a valid encoding.
 var ErrMalformed = errors.New("raft: malformed encoding")
 
@@ -26,7 +29,11 @@ const prefetchedEntryCount, maxPrefetchedBytes = 2, 2 << 10
 // AppendMessage appends the self-delimiting encoding of m to buffer. No entry may be evicted. The encoding has no
 // version of its own: the transport's protocol version covers it.
 func AppendMessage(buffer []byte, m *Message) []byte {
-	buffer = append(buffer, byte(m.Type), byte(m.Flags))
+	typeByte := byte(m.Type)
+	if m.Type == MessageAppendResponse && m.Status.KeyFileEnd != 0 {
+		typeByte |= keyFileEndBit
+	}
+	buffer = append(buffer, typeByte, byte(m.Flags))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(m.From))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(m.To))
 	buffer = appendUvarints(buffer, uint64(m.Log), m.Term, m.Index, m.LogTerm, m.Commit, m.Sequence)
@@ -46,6 +53,9 @@ func AppendMessage(buffer []byte, m *Message) []byte {
 		buffer = appendUvarints(buffer, m.HintIndex, m.HintTerm, uint64(m.Credit.Bytes), uint64(m.Credit.Entries),
 			m.Status.Applied, m.Status.Checkpointed, m.Status.ImportedByte)
 		buffer = append(buffer, m.Status.Health)
+		if typeByte&keyFileEndBit != 0 {
+			buffer = binary.AppendUvarint(buffer, m.Status.KeyFileEnd)
+		}
 	}
 	return buffer
 }
@@ -83,6 +93,10 @@ func DecodeMessage(data []byte, m *Message) (rest []byte, err error) {
 	d := decoder{data: data}
 	*m = Message{Entries: m.Entries[:0]}
 	m.Type, m.Flags = MessageType(d.readByte()), Flags(d.readByte())
+	hasKeyFileEnd := m.Type == MessageAppendResponse|keyFileEndBit
+	if hasKeyFileEnd {
+		m.Type = MessageAppendResponse
+	}
 	m.From, m.To = ids.ReplicaID(d.readUint64()), ids.ReplicaID(d.readUint64())
 	m.Log, m.Term = ids.LogID(d.readUvarint()), d.readUvarint()
 	m.Index, m.LogTerm, m.Commit, m.Sequence = d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readUvarint()
@@ -100,6 +114,9 @@ func DecodeMessage(data []byte, m *Message) (rest []byte, err error) {
 		m.Status = LocalStatus{
 			Applied: d.readUvarint(), Checkpointed: d.readUvarint(), ImportedByte: d.readUvarint(),
 			Health: d.readByte(),
+		}
+		if hasKeyFileEnd {
+			m.Status.KeyFileEnd = d.readUvarint()
 		}
 	}
 	if d.truncated {

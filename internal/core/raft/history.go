@@ -32,12 +32,14 @@ func (p *progress) recordHistory(m *Message) {
 	}
 }
 
-// getHistoryIndex returns the index up to which id is known to store every record durably. It is 0 for a non-member.
+// getHistoryIndex returns the index up to which id is known to store every record durably. It is 0 for a non-member,
+// and for one that lacks a key file.
 func (r *Raft) getHistoryIndex(id ids.ReplicaID) uint64 {
-	if p := r.findFollower(id); p != nil {
+	local := r.host.LocalStatus()
+	if p := r.findFollower(id); p != nil && p.status.KeyFileEnd >= local.RequiredKeyFileEnd {
 		return p.historyIndex
 	}
-	if id != r.id || r.host.LocalStatus().LacksHistory {
+	if id != r.id || local.LacksHistory || local.KeyFileEnd < local.RequiredKeyFileEnd {
 		return 0
 	}
 	return r.writes.durable

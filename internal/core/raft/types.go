@@ -65,6 +65,10 @@ type LocalStatus struct {
 	Checkpointed uint64 // durably applied index
 	// ImportedByte is the stream position that a running snapshot transfer has reached, or 0.
 	ImportedByte uint64
+	// KeyFileEnd is the offset up to which the replica has durable key files. It is 0 until an upgraded log has the first.
+	KeyFileEnd uint64
+	// RequiredKeyFileEnd is the KeyFileEnd below which a leader counts no history for a member. It is not sent.
+	RequiredKeyFileEnd uint64
 	// Health is 0 for a healthy replica; higher is slower. The core forwards it to the leader, and
 	// delays the campaign of a replica whose Health is not 0.
 	Health uint8

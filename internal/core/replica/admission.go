@@ -52,6 +52,8 @@ const (
 	CauseProducers
 	CauseCursors
 	CauseDiskFull
+	// CauseKeySearch means that the search of the key files for the append's idempotency key has not ended.
+	CauseKeySearch
 )
 
 // refusal is why an append cannot be proposed now. The zero value admits it.
@@ -88,11 +90,16 @@ type waitingAppend struct {
 	data        []byte
 	token       Token
 	arrivalTime time.Duration
+	// keySearch is valid for a proposal if it reaches getRequiredKeyEnd.
+	keySearch sequencer.KeySearch
 }
 
 // computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
 func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.Duration {
 	timeout := request.Deadline - request.arrivalTime
+	if cause == CauseKeySearch {
+		return request.arrivalTime + timeout/2
+	}
 	if cause == CauseHandover {
 		return request.arrivalTime + min(maxHandoverWait, timeout/2)
 	}
@@ -165,6 +172,9 @@ func (r *Replica) admitWaiting(now time.Duration) {
 		if waitDeadline := r.computeWaitDeadline(request, refused.cause); refused.canWait && now < waitDeadline {
 			r.admission.waitRefusal = refused
 			r.scheduleTick(min(waitDeadline, now+admissionPollInterval))
+			if refused == refuseKeySearch {
+				r.startKeySearch(now)
+			}
 			return
 		}
 		// Busy would make a client shrink its window, which then takes many slow commits to grow again.
@@ -205,7 +215,8 @@ func (r *Replica) checkKeyWindow(request *waitingAppend) refusal {
 }
 
 func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
-	size := int64(len(request.data))
+	isSearched := !r.isLeader() || r.completeKeySearch(request, payload)
+	size := int64(len(request.data) + request.keySearch.SizeBytes())
 	if refused := r.checkAdmission(now, size, r.computeProposalDeadline(request, payload), payload); refused.code != CodeOK {
 		return refused
 	}
@@ -215,12 +226,16 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	if refused := r.checkKeyWindow(request); refused.code != CodeOK {
 		return refused
 	}
+	if !isSearched {
+		return refuseKeySearch
+	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
 	if payload.HasKey() && r.canRecordKeyWindow() {
 		sequencer.RecordKeyWindow(request.data)
 	}
-	index, err := r.core.Propose(raft.EntryClient, request.data)
+	index, err := r.core.Propose(raft.EntryClient, sequencer.AttachKeySearch(request.data, &request.keySearch))
 	if err != nil {
+		sequencer.DetachKeySearch(request.data)
 		return refuseHandover
 	}
 	r.needsCoreFlush = true

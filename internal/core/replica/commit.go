@@ -40,6 +40,7 @@ func (r *Replica) sequenceCommitted(now time.Duration) {
 	if r.state.IsRestoringKeys() {
 		return
 	}
+	r.updateKeyFiles()
 	previousIndex := r.sequencedIndex
 	previousOffset := r.state.NextOffset()
 	for commitIndex := r.core.CommitIndex(); r.sequencedIndex < commitIndex; {
@@ -56,6 +57,7 @@ func (r *Replica) sequenceCommitted(now time.Duration) {
 	}
 	r.loads.loaded = nil
 	if r.sequencedIndex != previousIndex {
+		r.updateKeyFiles()
 		r.requestMaintenancePlan(now)
 	}
 	if r.state.NextOffset() != previousOffset {
@@ -78,6 +80,8 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	switch result.Outcome {
 	case sequencer.OutcomeStored:
 		decided.keys = computeKeyFilter(entry.Data)
+	case sequencer.OutcomeExecuted:
+		r.updateKeyFiles()
 	case sequencer.OutcomeTrimmed:
 		r.apply.trimIndex = entry.Index
 	case sequencer.OutcomeInvalid:
@@ -98,7 +102,7 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 		if first.reliesOnKey && result.Outcome != sequencer.OutcomeStored {
 			var payload sequencer.Payload
 			_ = payload.Decode(entry.Data) // Propose has validated it.
-			answer.KeyLifetime = r.state.GetKeyLifetime(payload.Key)
+			answer.KeyLifetime = r.state.GetKeyLifetime(&payload)
 		}
 		r.host.CompleteAppend(pending.pop().token, answer)
 	case first.index <= entry.Index || first.term < entry.Term:

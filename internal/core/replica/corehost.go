@@ -42,6 +42,7 @@ func (h *coreHost) LocalStatus() raft.LocalStatus {
 	return raft.LocalStatus{
 		Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, ImportedByte: h.recovery.importedByte,
 		Health: (*Replica)(h).getHealthHint(), LacksHistory: (*Replica)(h).lacksHistory(),
+		KeyFileEnd: h.keyFiles.coverage.End, RequiredKeyFileEnd: (*Replica)(h).computeRequiredKeyFileEnd(),
 	}
 }
 

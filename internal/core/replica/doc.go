@@ -19,6 +19,7 @@
 //   - membership.go: how voters are replaced.
 //   - history.go: when a replica may vote without the old records.
 //   - maintenance.go: when a leader proposes trims, seals and key expiry.
+//   - key_files.go, key_search.go: when idempotency keys move to files, and when a leader searches those.
 //   - settings.go: when a leader proposes its settings and the upgrade entry.
 //   - credit.go: how much a follower accepts.
 //   - recovery.go: snapshot requests and installation.

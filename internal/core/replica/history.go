@@ -17,8 +17,9 @@ type HistoryPolicy struct {
 	IsDeferred bool
 }
 
-// lacksHistory reports whether neither the store nor the WAL has some record of an entry that the log covers.
-func (r *Replica) lacksHistory() bool { return r.hasMissingRange }
+// lacksHistory reports whether neither the store nor the WAL has some record of an entry that the log covers, or a live
+// idempotency key is missing.
+func (r *Replica) lacksHistory() bool { return r.hasMissingRange || r.lacksKeyFiles() }
 
 // OnHistoryComplete reports that the store durably has every retained record. It is in order with OnSnapshotReady.
 func (r *Replica) OnHistoryComplete() {

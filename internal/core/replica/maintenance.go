@@ -23,6 +23,8 @@ type maintenanceState struct {
 	termStartTime, planTime time.Duration
 	// proposedIndex is the last control entry of this leader.
 	proposedIndex uint64
+	// proposedKeyFloor is the last floor of the recent keys that this leader has proposed.
+	proposedKeyFloor uint64
 	// hasRefusedKey means that an append got CauseKeys since that entry.
 	hasRefusedKey bool
 	// hasProposedSettings means that the log has, or is getting, what it needs of the present Replica.settings.
@@ -57,7 +59,7 @@ func (r *Replica) requestMaintenancePlan(now time.Duration) {
 func (r *Replica) HasRetention() bool { return r.settings.Retention != (sequencer.Retention{}) }
 
 func (r *Replica) hasExpiringState() bool {
-	return r.state.KeyCount() > 0 || r.state.ProducerBytes() > minProducerQuotaBytes/2
+	return r.state.KeyCount() > 0 || r.state.HasFiledKeys() || r.state.ProducerBytes() > minProducerQuotaBytes/2
 }
 
 // runMaintenance proposes the entries that enforce retention and quotas, and free the state of an idle log.

@@ -49,7 +49,9 @@ type Config struct {
 	// Checkpoint is the newest durable one. Without one it has index 0 and the log's initial
 	// configuration, which is empty for a replica that is added to an existing log.
 	Checkpoint checkpoint.Checkpoint
-	// Keys are the stored idempotency keys, oldest first.
+	// KeyFiles is nil for a log whose replicas all keep every idempotency key in memory.
+	KeyFiles KeyFiles
+	// Keys are the recent idempotency keys, oldest first.
 	Keys      []sequencer.Key
 	HardState raft.HardState
 	// Entries follow Checkpoint.Index. Client entries need only Size, not Data.
@@ -85,6 +87,7 @@ type Replica struct {
 	maintenance maintenanceState
 	recovery    recoveryState
 	stall       stallState
+	keyFiles    keyFileState
 
 	// hasMissingRange lasts from the installation of a tail until OnHistoryComplete.
 	hasMissingRange bool
@@ -115,6 +118,7 @@ func New(config Config, host Host) (*Replica, error) {
 			checkpointJitter: uint8(config.Seed),
 		},
 	}
+	r.keyFiles.host = config.KeyFiles
 	r.account.SetDeltaBuffer(config.DeltaBuffer)
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)
@@ -174,6 +178,7 @@ func (r *Replica) Flush() {
 		if r.isLeader() {
 			r.advanceConfiguration(now)
 			r.runMaintenance(now)
+			r.fileKeys(now)
 		}
 		r.admitWaiting(now)
 		r.compactLog()

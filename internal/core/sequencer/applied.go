@@ -79,7 +79,11 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) (ef
 }
 
 func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result, effect *Effect) {
-	owner, expected := s.producers.check(payload, index, s.logTime)
+	var owner *producerState
+	expected := Result{Outcome: OutcomeKeyNotSearched}
+	if !s.lacksKeySearch(payload) {
+		owner, expected = s.producers.check(payload, index, s.logTime)
+	}
 	if expected.Outcome == OutcomeNone {
 		expected = result
 		if result.Outcome == OutcomeStored {

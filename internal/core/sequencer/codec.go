@@ -81,7 +81,7 @@ func (s *logState) appendUpgradedFields(data []byte) []byte {
 		data = appendVarints(data, gap.Start, gap.End)
 	}
 	future := &s.producers.recordProducers.future
-	return appendVarints(data, future.minID, future.maxID, future.maxTimestamp, future.salvagedID)
+	return s.keyFiles.encode(appendVarints(data, future.minID, future.maxID, future.maxTimestamp, future.salvagedID))
 }
 
 func (s *logState) readUpgradedFields(d *stateDecoder) {
@@ -97,6 +97,7 @@ func (s *logState) readUpgradedFields(d *stateDecoder) {
 	s.producers.recordProducers.future = futureProducers{
 		isEnabled: true, minID: d.readUint(), maxID: d.readUint(), maxTimestamp: d.readUint(), salvagedID: d.readUint(),
 	}
+	s.keyFiles = d.readKeyFiles()
 }
 
 func (t *producerTable) encode(data []byte, version byte) []byte {

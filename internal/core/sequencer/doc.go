@@ -11,8 +11,8 @@
 // of State would be wrong: entries replayed after a restart would look like duplicates.
 //
 // Idempotency keys are too numerous for checkpoints. AppliedState.Apply hands each new Key to its caller,
-// which stores it with the records and passes the stored keys to RestoreState. Retention never trims a
-// record whose key is still live.
+// which stores it with the records and passes the stored keys to RestoreState. State holds only the recent keys,
+// whose records retention never trims. The leader searches key files for the others; see key_files.go.
 //
 // # The upgrade entry
 //

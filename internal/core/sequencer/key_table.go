@@ -123,14 +123,14 @@ func (t *keyTable) migrateKeys() {
 	}
 }
 
-// expire forgets the keys that have expired in state.
+// expire forgets the keys that have expired in state, or are below its RecentKeyFloor.
 func (t *keyTable) expire(state *logState) {
 	if t.count == 0 {
 		return
 	}
 	isLive := func(position int) bool {
 		key := t.getByPosition(t.expiredCount + position).decode()
-		return state.isKeyUnexpired(&key)
+		return key.Offset >= state.keyFiles.recentFloor && state.isKeyUnexpired(&key)
 	}
 	if !isLive(0) {
 		newCount := sort.Search(t.count, isLive)

@@ -73,6 +73,7 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 		planner.planOldestKeyExpiry()
 	}
 	planner.planNewestKeyExpiry()
+	planner.planKeyFiles()
 	planner.planProducers(policy.ProducerQuotaBytes)
 	if term != s.stampTerm {
 		// Log time stands still until this term has a stamped entry.

@@ -45,6 +45,8 @@ const (
 	CommandSetSettings
 	// CommandSeal seals the open segment.
 	CommandSeal
+	// CommandFileKeys moves idempotency keys of an upgraded log to key files.
+	CommandFileKeys
 	commandLimit
 )
 
@@ -52,7 +54,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case c >= CommandBeginHistory, flags&flagExtendedBody != 0:
+	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch) != 0:
 		return payloadVersion
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagRecordsKeyWindow) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
@@ -72,6 +74,8 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 //	offset    u64: the expected offset of an append, or the operand of another command
 //	identity  minTimestamp u64, maxTimestamp u64, lastRecordHash u32
 //	batchHash u64: the hash of the body
+//
+// A KeySearch may follow the body.
 const (
 	payloadVersion = 4
 
@@ -97,10 +101,13 @@ const (
 	// flagExtendedBody marks a CommandTrim whose body is the total bytes below its offset, as a u64, and a
 	// CommandSetCursor whose body is nameBytes u8, the name and the metadata.
 	flagExtendedBody = 1 << 8
-	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody
+	// flagKeySearch and flagKeyMatch mark the parts of a KeySearch.
+	flagKeySearch = 1 << 9
+	flagKeyMatch  = 1 << 10
+	knownFlags    = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch
 
-	// MaxHeaderBytes is the most that AppendHeader adds.
+	// MaxHeaderBytes is the most that AppendHeader and AttachKeySearch add. An append has no key if it has an identity.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
 )
 
@@ -165,6 +172,8 @@ type Payload struct {
 	keyWindowSeconds uint32
 	recordsKeyWindow bool
 	hasExtendedBody  bool
+	// keySearch is the encoding of a KeySearch, or empty.
+	keySearch []byte
 }
 
 // AppendHeader appends the header of an append to destination. The caller adds the encoded records.
@@ -304,7 +313,7 @@ func (p *Payload) Decode(data []byte) error {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
 	}
 	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes +
-		int(flags>>3&1)*identityBytes + int(flags>>4&1)*batchHashBytes
+		int(flags>>3&1)*identityBytes + int(flags>>4&1)*batchHashBytes + getKeySearchBytes(flags)
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: payload has %d bytes, its header needs %d", ErrMalformed, len(data), headerBytes)
 	}
@@ -343,7 +352,8 @@ func (p *Payload) Decode(data []byte) error {
 		p.batchHash = order.Uint64(rest)
 		rest = rest[batchHashBytes:]
 	}
-	p.Body = rest
+	bodyBytes := len(rest) - getKeySearchBytes(flags)
+	p.Body, p.keySearch = rest[:bodyBytes], rest[bodyBytes:]
 	return nil
 }
 

@@ -8,7 +8,7 @@ import (
 // restoreStepKeys is how many keys one call of Restore or RestoreKeys inserts, which takes about 4 ms.
 const restoreStepKeys = 8192
 
-// KeySuffix holds, in offset order, at least those keys from FirstOffset on that are live in an encoded state.
+// KeySuffix holds, in offset order, at least those keys from FirstOffset on that are recent in an encoded state.
 type KeySuffix struct {
 	// FirstOffset is above 0 only for a State that has sequenced the same history at least up to it.
 	FirstOffset uint64
@@ -16,7 +16,7 @@ type KeySuffix struct {
 }
 
 // RestoreState returns the state that an AppliedState encoded. keys must hold, in offset order, at least
-// the keys that were live in that state; the others are ignored. Empty data is an empty log.
+// the keys that were recent in that state; the others are ignored. Empty data is an empty log.
 func RestoreState(data []byte, keys []Key) (*State, error) {
 	state := &State{}
 	if err := state.Restore(data, KeySuffix{Keys: keys}); err != nil {
@@ -51,7 +51,7 @@ func (s *State) Restore(data []byte, suffix KeySuffix) error {
 // event loop calls it until then, because Sequence would insert all the rest at once.
 func (s *State) RestoreKeys() (isComplete bool) {
 	for range min(s.pendingKeys.count, restoreStepKeys) {
-		if key := s.pendingKeys.pop(); s.IsKeyLive(key) {
+		if key := s.pendingKeys.pop(); s.IsKeyRecent(key) {
 			// This frees expired keys as fast as new ones arrive.
 			s.keys.expire(&s.logState)
 			if !key.HasCreationTime {

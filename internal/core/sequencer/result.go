@@ -39,11 +39,15 @@ const (
 	// OutcomeRetried replaces OutcomeDuplicate if an attempt with the same sequence number and Producer.KeepsOutcome
 	// stored the records.
 	OutcomeRetried
+	// OutcomeKeyNotSearched means that the append's KeySearch ends below RecentKeyFloor. This attempt stored nothing, and consumed no
+	// sequence number.
+	OutcomeKeyNotSearched
 )
 
 var outcomeNames = [...]string{
 	"none", "stored", "duplicate", "condition failed", "key conflict", "sequence gap", "producer fenced",
 	"producer expired", "executed", "trimmed", "cursor limit", "invalid", "possible duplicate", "retried",
+	"key not searched",
 }
 
 // String returns the outcome in words.

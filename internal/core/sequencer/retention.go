@@ -32,7 +32,7 @@ func (r Retention) isBeyond(candidate mark, totalBytes uint64, logTime time.Dura
 		(r.MaxAge > 0 && logTime-candidate.logTime >= r.MaxAge)
 }
 
-// executeTrim executes the CommandTrim in payload, which the live keys may have limited to offset.
+// executeTrim executes the CommandTrim in payload, which the recent keys may have limited to offset.
 func (s *logState) executeTrim(payload *Payload, offset uint64) {
 	s.trimToMark(offset)
 	if !s.isUpgraded {
@@ -57,8 +57,8 @@ func (s *logState) estimateTotalBytes(offset uint64) uint64 {
 	return s.firstBytes + meanRecordBytes*(offset-s.firstOffset)
 }
 
-// getTrimLimit returns the highest offset that a trim may reach. Keys are stored with their records, so
-// the record of a live key stays.
+// getTrimLimit returns the highest offset that a trim may reach. A recent key is stored only with its record, so
+// that record stays.
 func (s *State) getTrimLimit() uint64 {
 	if s.keys.count > 0 {
 		return s.keys.getOldest().Offset

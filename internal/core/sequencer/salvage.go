@@ -102,6 +102,7 @@ func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logSta
 	s.keyCutoff.firstOffset = earlier.KeyFloor()
 	if earlier.isUpgraded {
 		s.minKeySeconds, s.legacyKeys = earlier.computeMinKeySeconds(), earlier.legacyKeys
+		s.salvageKeyFiles(earlier)
 		return
 	}
 	// The upgrade entry is lost. The last key before it is no newer than the next, and the others keep their distance.

@@ -49,6 +49,7 @@ type logState struct {
 	minKeySeconds int64
 	history       historyState
 	legacyKeys    legacyKeyConversion
+	keyFiles      keyFileState
 }
 
 // NextOffset returns the offset that the next stored record gets.
@@ -92,6 +93,7 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 	s.stamp = stamp
 	s.producers.evictIdle(s.logTime)
 	s.keyCutoff.advance(s.logTime)
+	s.expireKeyMarks()
 }
 
 // storeRecords accounts for the records of an accepted append.
@@ -170,7 +172,10 @@ func (s *logState) executeControl(term uint64, payload *Payload) {
 		s.executeSetSettings(payload.Body)
 	case command == CommandSeal:
 		s.sealSegment()
+	case command == CommandFileKeys:
+		s.executeFileKeys(payload)
 	}
+	s.expireKeyMarks()
 }
 
 // executeLegacyControl executes the commands that exist only before the upgrade entry.
@@ -194,7 +199,7 @@ type State struct {
 	pendingKeys keyQueue
 }
 
-// KeyCount returns the number of live idempotency keys, including those that wait for RestoreKeys.
+// KeyCount returns the number of recent idempotency keys, including those that wait for RestoreKeys.
 func (s *State) KeyCount() int { return s.keys.count + s.pendingKeys.count }
 
 // ProducerBytes returns the memory of the producers in this state and in the AppliedState that follows it.
@@ -230,15 +235,15 @@ func (s *State) NeedsBeginIndex(producer *Producer) bool {
 	return producer.ID != 0 && !producer.CountsRecords && !canStart && s.producers.findSlot(producer.ID) == 0
 }
 
-// ContainsKey reports whether hash is a live idempotency key.
+// ContainsKey reports whether hash is a recent idempotency key.
 func (s *State) ContainsKey(hash KeyHash) bool {
 	_, found := s.keys.find(hash)
 	return found
 }
 
-// GetKeyLifetime returns the log time from the last entry to the expiry of hash, or 0 if that is no live key.
-func (s *State) GetKeyLifetime(hash KeyHash) time.Duration {
-	key, found := s.keys.find(hash)
+// GetKeyLifetime returns the log time from the last entry to the expiry of the key of payload, or 0 if that is not live.
+func (s *State) GetKeyLifetime(payload *Payload) time.Duration {
+	key, found := s.findKey(payload)
 	if !found {
 		return 0
 	}
@@ -257,6 +262,9 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	s.keys.expire(&s.logState)
 	switch payload.Command {
 	case CommandAppend:
+		if s.lacksKeySearch(&payload) {
+			return Result{Outcome: OutcomeKeyNotSearched}
+		}
 		owner, result := s.producers.check(&payload, index, s.logTime)
 		if result.Outcome == OutcomeNone {
 			result = s.decideAppend(&payload)
@@ -282,7 +290,7 @@ func (s *State) decideAppend(payload *Payload) Result {
 		return Result{Outcome: OutcomeInvalid}
 	}
 	if payload.HasKey() {
-		if key, found := s.keys.find(payload.Key); found {
+		if key, found := s.findKey(payload); found {
 			if key.PayloadHash != payload.payloadHash {
 				return Result{Outcome: OutcomeKeyConflict, Offset: key.Offset}
 			}

@@ -37,7 +37,7 @@ type TrimSearchResult struct {
 	Last, Next Boundary
 }
 
-// FindExpiredOffset tells how far a retention of maxAge trims the log, once no live idempotency key holds those records
+// FindExpiredOffset tells how far a retention of maxAge trims the log, once no recent idempotency key holds those records
 // back: to offset, or to the result of search if that is higher. term and now are as for PlanMaintenance.
 func (s *State) FindExpiredOffset(maxAge time.Duration, term uint64, now time.Duration) (offset uint64, search TrimSearch) {
 	search = TrimSearch{retention: Retention{MaxAge: maxAge}, maxOffset: s.end.offset, logTime: s.computeCurrentTime(term, now)}
@@ -53,8 +53,9 @@ func (s *State) FindExpiredOffset(maxAge time.Duration, term uint64, now time.Du
 func (p *maintenancePlanner) planTrim(policy Policy) {
 	trimLimit := p.getTrimLimit()
 	switch storedOffset := min(policy.FirstStoredOffset, trimLimit); {
-	case p.keys.count > 0 && trimLimit < policy.FirstStoredOffset:
+	case p.keys.count > 0 && trimLimit < policy.FirstStoredOffset && !p.isUpgraded:
 		// The lost trim had passed these keys, so their window has ended. No snapshot could supply them.
+		// An upgraded log moves them to a key file instead, because its trims pass live keys.
 		p.plan = Maintenance{Command: CommandExpireKeys, Operand: policy.FirstStoredOffset}
 	case storedOffset > p.firstOffset && !p.isUpgraded:
 		p.planTrimToMark(storedOffset)

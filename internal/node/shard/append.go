@@ -248,7 +248,7 @@ func (set *Set) allocatePayload(log ids.LogID, header *sequencer.Header, sizeByt
 	}
 	var headerStorage [sequencer.MaxHeaderBytes]byte
 	encodedHeader := sequencer.AppendHeader(headerStorage[:0], header)
-	return append(make([]byte, 0, len(encodedHeader)+sizeBytes), encodedHeader...), nil
+	return append(make([]byte, 0, len(encodedHeader)+sizeBytes+sequencer.KeySearchCapacityBytes), encodedHeader...), nil
 }
 
 // resultChannel is the sink of a single request. Its buffer holds the result.

@@ -49,6 +49,8 @@ var busyErrors = [...]error{
 		200*time.Millisecond),
 	replica.CauseCursors: newBusyError("the log's cursors fill their share of a node's memory: "+
 		"delete cursors, or raise --memory-limit", time.Second),
+	replica.CauseKeySearch: newBusyError("the search of the log's key files for the idempotency key has not ended; see 'weir status'",
+		100*time.Millisecond),
 	replica.CauseDiskFull: newBusyError("the log's disks are full", time.Second),
 }
 
@@ -108,6 +110,9 @@ func convertOutcome(result *replica.AppendResult) error {
 	case sequencer.OutcomeKeyConflict:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT,
 			"the idempotency key stored another payload at offset=%d", offset)
+		err.OriginalOffset = offset
+	case sequencer.OutcomeKeyNotSearched:
+		return busyErrors[replica.CauseKeySearch]
 	case sequencer.OutcomeSequenceGap:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP,
 			"an earlier sequence number of the producer is missing")

@@ -33,7 +33,7 @@ func (s *State) appendRecordsFrame(
 	batch := store.Batch{Timestamp: result.Timestamp, RecordCount: result.RecordCount, Records: effect.Records}
 	var annotation [sequencer.EncodedKeyBytes]byte
 	if effect.HasKey {
-		if !s.Sequencer.IsKeyLive(&s.LastKey) {
+		if !s.Sequencer.IsKeyRecent(&s.LastKey) {
 			s.FirstKeyOffset = effect.Key.Offset
 		}
 		s.LastKey = effect.Key

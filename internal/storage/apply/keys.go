@@ -9,15 +9,15 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// LoadKeys returns the live idempotency keys, oldest first.
+// LoadKeys returns the recent idempotency keys, oldest first.
 func (s *State) LoadKeys(source *store.Store) ([]sequencer.Key, error) {
 	return s.LoadKeysFrom(source, 0)
 }
 
 // LoadKeysFrom is LoadKeys without the keys below firstOffset.
 func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
-	firstOffset = max(firstOffset, s.FirstKeyOffset, s.Sequencer.FirstOffset())
-	if !s.Sequencer.IsKeyLive(&s.LastKey) {
+	firstOffset = max(firstOffset, s.FirstKeyOffset, s.Sequencer.FirstOffset(), s.Sequencer.RecentKeyFloor())
+	if !s.Sequencer.IsKeyRecent(&s.LastKey) {
 		return nil, nil
 	}
 	var keys []sequencer.Key
@@ -25,7 +25,7 @@ func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequenc
 	addLiveKey := func(annotation []byte) bool {
 		var key sequencer.Key
 		key, decodeErr = sequencer.DecodeKey(annotation)
-		if decodeErr != nil || !s.Sequencer.IsKeyLive(&key) {
+		if decodeErr != nil || !s.Sequencer.IsKeyRecent(&key) {
 			return false
 		}
 		keys = append(keys, key)

@@ -28,9 +28,9 @@ func (s *State) EncodeKeyFile(keys []sequencer.Key, endOffset uint64) []byte {
 	return data
 }
 
-// NeedsKeyFile reports whether a live key may precede Extent.Start. No applied trim passes a live key.
+// NeedsKeyFile reports whether a recent key may precede Extent.Start. No applied trim passes a recent key.
 func (s *State) NeedsKeyFile() bool {
-	return s.Sequencer.IsKeyLive(&s.LastKey) && max(s.FirstKeyOffset, s.Sequencer.FirstOffset()) < s.Extent.Start.Offset
+	return s.Sequencer.IsKeyRecent(&s.LastKey) && max(s.FirstKeyOffset, s.Sequencer.FirstOffset(), s.Sequencer.RecentKeyFloor()) < s.Extent.Start.Offset
 }
 
 // scanKeyFile is store.Store.ScanAnnotations for the keys from firstOffset to Extent.Start.

@@ -73,9 +73,9 @@ func (s *State) AdvanceStart(start store.Position) {
 	}
 }
 
-// AdvanceFirstKeyOffset records that no live key is below offset.
+// AdvanceFirstKeyOffset records that no recent key is below offset.
 func (s *State) AdvanceFirstKeyOffset(offset uint64) {
-	if s.Sequencer.IsKeyLive(&s.LastKey) {
+	if s.Sequencer.IsKeyRecent(&s.LastKey) {
 		s.FirstKeyOffset = max(s.FirstKeyOffset, offset)
 	}
 }

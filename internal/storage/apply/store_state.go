@@ -26,7 +26,7 @@ type storeState struct {
 	// Generation, Extent.Start, FirstKeyOffset and TrimmedOffset can differ between nodes. The other fields are equal on all replicas.
 	Generation uint64
 	Extent     store.Extent
-	// LastKey is the newest idempotency key, and no live key has an offset below FirstKeyOffset. Together
+	// LastKey is the newest idempotency key, and no recent key has an offset below FirstKeyOffset. Together
 	// they bound the index that Open reads, whatever the length of the log.
 	FirstKeyOffset uint64
 	LastKey        sequencer.Key

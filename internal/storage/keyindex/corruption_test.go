@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +32,7 @@ func listSections(t *testing.T, s *Set, f *file) (sections []section) {
 func requireRejected(t *testing.T, data []byte, offsets Range) {
 	fileSystem := vfs.NewMemFS()
 	s := openSet(t, newOptions(fileSystem))
-	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, offsets, int64(len(data)), bytes.NewReader(data)), ErrCorrupt)
+	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, offsets, copyFrom(bytes.NewReader(data))), ErrCorrupt)
 	require.Empty(t, s.ListRanges())
 	require.Empty(t, listNames(t, fileSystem))
 
@@ -111,7 +112,7 @@ func TestImportChecksContentsBesidesChecksums(t *testing.T) {
 		contents := data[change.fileOffset:][:change.sizeBytes]
 		contents[change.position] ^= 0x80
 		byteOrder.PutUint64(data[change.getEnd()-checksumBytes:], f.computeChecksum(contents, change.fileOffset))
-		err := openSet(t, newOptions(vfs.NewMemFS())).ImportFile(t.Context(), testClass, offsets, int64(len(data)), bytes.NewReader(data))
+		err := openSet(t, newOptions(vfs.NewMemFS())).ImportFile(t.Context(), testClass, offsets, copyFrom(bytes.NewReader(data)))
 		require.ErrorIs(t, err, ErrCorrupt, name)
 	}
 }
@@ -119,8 +120,8 @@ func TestImportChecksContentsBesidesChecksums(t *testing.T) {
 func TestInterruptedImportAddsNothing(t *testing.T) {
 	fileSystem := vfs.NewMemFS()
 	s := openSet(t, newOptions(fileSystem))
-	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, Range{0, 1}, 8192, bytes.NewReader(zeroBlock[:])), io.ErrUnexpectedEOF)
-	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, Range{0, 1}, 100, bytes.NewReader(zeroBlock[:])), ErrCorrupt)
+	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, Range{0, 1}, copyFrom(iotest.ErrReader(io.ErrUnexpectedEOF))), io.ErrUnexpectedEOF)
+	require.ErrorIs(t, s.ImportFile(t.Context(), testClass, Range{0, 1}, copyFrom(bytes.NewReader(zeroBlock[:100]))), ErrCorrupt)
 	require.Empty(t, listNames(t, fileSystem))
 }
 

@@ -1,10 +1,12 @@
 package keyindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
@@ -61,4 +63,34 @@ func (s *Set) ListRanges() (ranges []Range) {
 		ranges = append(ranges, f.Range)
 	}
 	return ranges
+}
+
+// CountFiles includes the damaged files. It does not block.
+func (s *Set) CountFiles() int { return len(s.getFiles()) }
+
+// MeasureFileBytes returns the size of the files, without those that it cannot examine.
+func (s *Set) MeasureFileBytes() (sizeBytes int64) {
+	for _, f := range s.getFiles() {
+		if stored := f.footer.Load(); stored != nil {
+			sizeBytes += stored.fileBytes
+		} else if info, err := s.options.FS.Stat(f.path); err == nil {
+			sizeBytes += info.Size
+		}
+	}
+	return sizeBytes
+}
+
+// Overlaps reports whether r and other share an offset.
+func (r Range) Overlaps(other Range) bool { return max(r.Start, other.Start) < min(r.End, other.End) }
+
+// SubtractRanges returns the parts of required that none of present has, in offset order. It reorders present.
+func SubtractRanges(required Range, present []Range) (missing []Range) {
+	slices.SortFunc(present, func(a, b Range) int { return cmp.Compare(a.Start, b.Start) })
+	for _, r := range append(present, Range{required.End, required.End}) {
+		if end := min(r.Start, required.End); required.Start < end {
+			missing = append(missing, Range{required.Start, end})
+		}
+		required.Start = max(required.Start, r.End)
+	}
+	return missing
 }

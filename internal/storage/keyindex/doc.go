@@ -8,7 +8,7 @@
 //   - A key is reported absent only if undamaged files cover the required range without a gap, and only on the evidence of
 //     sections whose checksums match. A checksum covers the log, the history, the range and the section's file offset.
 //   - A file gets its name after its contents are durable, and a name is not used twice by one Set.
-//   - A file is removed only by RemoveExpiredFiles, or once durable files cover its range that have just been read and
+//   - A file is removed only by RemoveExpiredFiles or RemoveKeysFrom, or once durable files cover its range that have just been read and
 //     verified in full. That holds for a damaged file too.
 //
 // Damage is known only in memory. After Open, a damaged file counts as coverage until a read or Verify finds it.

@@ -2,6 +2,7 @@ package keyindex
 
 import (
 	"context"
+	"io"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -104,7 +105,7 @@ func copyFile(destination, source *Set, offsets Range) error {
 		return err
 	}
 	defer export.Close()
-	return destination.ImportFile(context.Background(), iosched.Snapshot, offsets, export.SizeBytes(), export)
+	return destination.ImportFile(context.Background(), iosched.Snapshot, offsets, copyFrom(export))
 }
 
 func listNames(t testing.TB, fileSystem vfs.FS) []string {
@@ -189,4 +190,12 @@ func (h *history) requireAllKeys(t testing.TB, s *Set, required Range) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, searchedEnd, required.End)
 	h.requireAnswers(t, Range{required.Start, searchedEnd}, hashes, actual)
+}
+
+// copyFrom returns the argument of ImportFile that copies source.
+func copyFrom(source io.Reader) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := io.Copy(output, source)
+		return err
+	}
 }

@@ -92,15 +92,13 @@ func (m *modelRun) compactPeer() {
 }
 
 func (m *modelRun) expireKeys() {
-	isExpired := func(key *sequencer.Key) bool { return uint64(key.TimeSeconds)+modelWindowSeconds < m.end }
-	floor, err := m.set.FindKeyFloor(m.t.Context(), testClass, m.floor, isExpired)
-	require.NoError(m.t, err)
-	require.GreaterOrEqual(m.t, floor, m.floor)
+	floor := m.end
 	for _, key := range m.keys {
-		if key.Offset < floor && !isExpired(&key) {
-			m.t.Fatalf("floor=%d is above the live key=%+v", floor, key)
+		if uint64(key.TimeSeconds)+modelWindowSeconds >= m.end {
+			floor = min(floor, key.Offset)
 		}
 	}
+	floor = max(floor, m.floor)
 	m.floor = floor
 	require.NoError(m.t, m.set.RemoveExpiredFiles(m.t.Context(), testClass, floor))
 	require.NoError(m.t, m.peer.RemoveExpiredFiles(m.t.Context(), testClass, floor))

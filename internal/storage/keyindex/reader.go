@@ -33,15 +33,18 @@ type reader struct {
 	bufferOffset int64
 }
 
-// newLookupReader returns a reader for small reads, which do not pass through the disk scheduler.
-func (s *Set) newLookupReader(ctx context.Context, f *file) *reader {
-	runRequest := func(_ int64, operation func() error) error {
+func newImmediateRunner(ctx context.Context) requestRunner {
+	return func(_ int64, operation func() error) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		return operation()
 	}
-	return &reader{file: f, fileSystem: s.options.FS, flags: vfs.NoReadahead, runRequest: runRequest}
+}
+
+// newLookupReader returns a reader for small reads, which do not pass through the disk scheduler.
+func (s *Set) newLookupReader(ctx context.Context, f *file) *reader {
+	return &reader{file: f, fileSystem: s.options.FS, flags: vfs.NoReadahead, runRequest: newImmediateRunner(ctx)}
 }
 
 // newBulkReader returns a reader that bypasses the page cache, so that it sees the disk's contents and evicts nothing.

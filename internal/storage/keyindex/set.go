@@ -38,7 +38,7 @@ type Options struct {
 	// Path is the log's own directory. The first file creates it. Its parent must exist and be durable.
 	Path string
 	Log  ids.LogID
-	// Nonce identifies the log's history. Files of other histories in Path are neither used nor removed.
+	// Nonce is sequencer.State.KeyFileNonce. Files with another in Path are neither used nor removed.
 	Nonce uint64
 
 	// partitionKeyCount is below maxPartitionKeyCount only in tests.

@@ -35,7 +35,7 @@ func TestStoredVersion1FileIsReadable(t *testing.T) {
 	require.NoError(t, err)
 	s := openSet(t, newOptions(vfs.NewMemFS()))
 	s.SetResidency(FiltersResident)
-	require.NoError(t, s.ImportFile(t.Context(), testClass, offsets, int64(len(data)), bytes.NewReader(data)))
+	require.NoError(t, s.ImportFile(t.Context(), testClass, offsets, copyFrom(bytes.NewReader(data))))
 	requireRange(t, s, offsets)
 }
 
@@ -140,18 +140,6 @@ func TestCanceledCallIsNotDamage(t *testing.T) {
 	requireRange(t, s, Range{0, 10})
 }
 
-func TestFindKeyFloorStopsAtLiveKeysAndUnknownRanges(t *testing.T) {
-	s := openSet(t, newOptions(vfs.NewMemFS()))
-	writeRanges(t, s, Range{0, 10}, Range{40, 50})
-	require.NoError(t, writeKeys(s, Range{10, 20}, nil))
-	require.NoError(t, writeKeys(s, Range{30, 40}, nil))
-	for firstLiveOffset, expectedFloor := range map[uint64]uint64{9: 0, 10: 20, 49: 20, 50: 50} {
-		floor, err := s.FindKeyFloor(t.Context(), testClass, 0, func(key *sequencer.Key) bool { return key.Offset < firstLiveOffset })
-		require.NoError(t, err)
-		require.Equal(t, expectedFloor, floor, "firstLiveOffset=%d", firstLiveOffset)
-	}
-}
-
 func TestExportOutlivesItsFile(t *testing.T) {
 	offsets := Range{0, 9000}
 	source, destination := openSet(t, newOptions(vfs.NewMemFS())), openSet(t, newOptions(vfs.NewMemFS()))
@@ -161,7 +149,7 @@ func TestExportOutlivesItsFile(t *testing.T) {
 	defer export.Close()
 	require.Greater(t, export.SizeBytes(), int64(transferBytes))
 	require.NoError(t, source.RemoveExpiredFiles(t.Context(), testClass, offsets.End))
-	require.NoError(t, destination.ImportFile(t.Context(), testClass, offsets, export.SizeBytes(), export))
+	require.NoError(t, destination.ImportFile(t.Context(), testClass, offsets, copyFrom(export)))
 	requireRange(t, destination, offsets)
 	require.ErrorIs(t, copyFile(destination, source, offsets), ErrNotCovered)
 }

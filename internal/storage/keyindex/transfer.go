@@ -18,7 +18,8 @@ type Export struct {
 }
 
 // ExportFile opens the file with exactly this range, which ListRanges has returned, or returns ErrNotCovered if that is gone.
-// The caller must close the result. Only the receiver verifies the blocks, so call Verify if it reports ErrCorrupt.
+// The caller schedules the reads of the result, and must close it.
+// Only the receiver verifies the blocks, so call Verify if it reports ErrCorrupt.
 func (s *Set) ExportFile(ctx context.Context, class iosched.Class, offsets Range) (*Export, error) {
 	for _, f := range slices.Backward(s.listUndamagedFiles()) {
 		if f.Range != offsets {
@@ -27,6 +28,7 @@ func (s *Set) ExportFile(ctx context.Context, class iosched.Class, offsets Range
 		source := s.newBulkReader(ctx, class, f)
 		stored, err := source.readFooter()
 		if err == nil {
+			source.runRequest = newImmediateRunner(ctx)
 			return &Export{source: source, sizeBytes: stored.fileBytes}, nil
 		}
 		source.close()
@@ -39,6 +41,9 @@ func (s *Set) ExportFile(ctx context.Context, class iosched.Class, offsets Range
 
 // SizeBytes returns the size of the file.
 func (e *Export) SizeBytes() int64 { return e.sizeBytes }
+
+// SkipBytes makes the first Read begin at the file offset byteCount, or at the end.
+func (e *Export) SkipBytes(byteCount int64) { e.fileOffset = min(max(byteCount, 0), e.sizeBytes) }
 
 // Read implements io.Reader.
 func (e *Export) Read(buffer []byte) (int, error) {
@@ -58,16 +63,17 @@ func (e *Export) Close() error {
 	return nil
 }
 
-// ImportFile durably adds the Export of another replica, of which it reads sizeBytes from source. The range may overlap those of
-// other files. It returns ErrCorrupt and adds nothing unless the bytes are a valid file of this log, history and range.
-func (s *Set) ImportFile(ctx context.Context, class iosched.Class, offsets Range, sizeBytes int64, source io.Reader) error {
-	if sizeBytes <= 0 || sizeBytes%vfs.BlockBytes != 0 {
-		return fmt.Errorf("%w: sizeBytes=%d is not a positive multiple of %d", ErrCorrupt, sizeBytes, vfs.BlockBytes)
-	}
-	return s.createFile(ctx, class, offsets, func(_ *file, output io.Writer) error {
-		copiedBytes, err := io.CopyN(output, source, sizeBytes)
-		if errors.Is(err, io.EOF) {
-			return fmt.Errorf("%w: copiedBytes=%d sizeBytes=%d", io.ErrUnexpectedEOF, copiedBytes, sizeBytes)
+// ImportFile durably adds the Export of another replica, which receive writes to output. The range may overlap those of other files.
+// It returns ErrCorrupt and adds nothing unless the bytes are a valid file of this log, history and range. receive schedules the
+// writes, and class is for the verification.
+func (s *Set) ImportFile(ctx context.Context, class iosched.Class, offsets Range, receive func(output io.Writer) error) error {
+	return s.createFile(ctx, class, offsets, func(_ *file, output *directWriter) error {
+		scheduledRunner := output.runRequest
+		output.runRequest = newImmediateRunner(ctx)
+		err := receive(output)
+		output.runRequest = scheduledRunner
+		if sizeBytes := output.fileOffset + int64(len(output.buffer)); err == nil && (sizeBytes == 0 || sizeBytes%vfs.BlockBytes != 0) {
+			return fmt.Errorf("%w: sizeBytes=%d is not a positive multiple of %d", ErrCorrupt, sizeBytes, vfs.BlockBytes)
 		}
 		return err
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"path/filepath"
 
@@ -16,7 +15,7 @@ import (
 // WriteFile durably adds a file for offsets. keys has every unexpired key of that range, in the order of CompareKeys, and may
 // repeat a hash. After an error the file may exist or not, but never in part.
 func (s *Set) WriteFile(ctx context.Context, class iosched.Class, offsets Range, keys iter.Seq2[sequencer.Key, error]) error {
-	return s.createFile(ctx, class, offsets, func(temporary *file, output io.Writer) error {
+	return s.createFile(ctx, class, offsets, func(temporary *file, output *directWriter) error {
 		contents := encoder{identity: temporary.identity, partitionKeyCount: s.options.partitionKeyCount, output: output}
 		return contents.encodeFile(keys)
 	})
@@ -24,7 +23,7 @@ func (s *Set) WriteFile(ctx context.Context, class iosched.Class, offsets Range,
 
 // createFile adds the file whose bytes produce writes to output, if it verifies. The set may be about to hold the only copy.
 func (s *Set) createFile(
-	ctx context.Context, class iosched.Class, offsets Range, produce func(temporary *file, output io.Writer) error,
+	ctx context.Context, class iosched.Class, offsets Range, produce func(temporary *file, output *directWriter) error,
 ) error {
 	if offsets.Start >= offsets.End {
 		return fmt.Errorf("%w: range=%v is empty", ErrInvalidArgument, offsets)
@@ -68,7 +67,7 @@ func (s *Set) createDirectory() error {
 	return vfs.CreateDirectory(s.options.FS, s.options.Path)
 }
 
-func (s *Set) writeTemporaryFile(runRequest requestRunner, temporary *file, produce func(*file, io.Writer) error) error {
+func (s *Set) writeTemporaryFile(runRequest requestRunner, temporary *file, produce func(*file, *directWriter) error) error {
 	handle, err := s.options.FS.Open(temporary.path, vfs.Create|vfs.Truncate|vfs.Direct)
 	if err != nil {
 		return err

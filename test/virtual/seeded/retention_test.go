@@ -28,8 +28,9 @@ type trimObservation struct {
 func (log *logState) hasAgeLimit() bool { return log.index%2 == 0 }
 
 // changeRetention gives a log a limit, or removes the one that it has, and changes its idempotency window.
-func (s *scenario) changeRetention() {
-	log := s.drawLog()
+func (s *scenario) changeRetention() { s.changeRetentionOfLog(s.drawLog()) }
+
+func (s *scenario) changeRetentionOfLog(log *logState) {
 	// The calls so far are checked against contents that the new limit has not trimmed.
 	if log.isRetentionUnknown || s.endPeriod(log, operationTimeout) != nil {
 		return

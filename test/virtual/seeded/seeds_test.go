@@ -68,6 +68,7 @@ var actions = []action{
 	{"fail-disk-operations", 2, (*scenario).failDiskOperations},
 	{"step-clock", 3, (*scenario).stepClock},
 	{"change-retention", 4, (*scenario).changeRetention},
+	{"repeat-keys", 3, (*scenario).repeatKeys},
 	{"force-deletion", 1, (*scenario).forceDeletion},
 	{"replace-volumes", 1, (*scenario).replaceVolumes},
 	{"replace-lost-majority", 1, (*scenario).replaceLostMajority},

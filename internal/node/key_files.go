@@ -1,0 +1,94 @@
+package node
+
+// This file connects the key files to the rest of the node.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/keyfiles"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/storage/engine"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+)
+
+// keyQueueDivisor is the part of budget.KeyFilters that is for the keys that wait for their write.
+const keyQueueDivisor = 8
+
+func (n *Node) openKeyFiles() (err error) {
+	path := filepath.Join(n.config.Directory, keyfiles.DirectoryName)
+	if _, err := datadir.InheritStore(n.fileSystem, path, n.config.FormerDirectories); err != nil {
+		return err
+	}
+	shareBytes := budget.Keys.ComputeBytes(n.config.MemoryLimit)
+	n.keyFiles, err = keyfiles.NewManager(keyfiles.Config{
+		FS: n.fileSystem, Scheduler: n.disk, Path: path, Logger: n.config.Logger,
+		FilterBytes: shareBytes - shareBytes/keyQueueDivisor, QueueBytes: shareBytes / keyQueueDivisor,
+		ScanRecords: n.scanRecordKeys, CallPeers: n.callKeyFilePeers,
+		IsDiskFull: func() bool { return n.getHealth(n.config.NodeID).IsDiskFull },
+	})
+	return err
+}
+
+func (n *Node) scanRecordKeys(log ids.LogID, start, end uint64, visit func(sequencer.Key) error) error {
+	err := n.engine.ScanKeys(log, start, end, visit)
+	n.reportDamage(log, err)
+	if errors.Is(err, engine.ErrNotApplied) {
+		return errors.Join(keyfiles.ErrRecordsPending, err)
+	}
+	return err
+}
+
+func (n *Node) callKeyFilePeers(ctx context.Context, log ids.LogID, class iosched.Class, attempt func(keyfiles.Fetch) error) error {
+	return n.fetcher.FetchFiles(ctx, log, class, func(fetch fetcher.FileFetch) error { return attempt(fetch) })
+}
+
+func (n *Node) openKeyFileRequest(log ids.LogID, request []byte) (io.ReadCloser, error) {
+	return n.keyFiles.OpenRequest(n.ctx, log, request)
+}
+
+// verifyKeyFiles returns the size of the files.
+func (n *Node) verifyKeyFiles(log ids.LogID, class iosched.Class) uint64 {
+	if files := n.keyFiles.FindLog(log); files != nil {
+		return uint64(files.Verify(n.ctx, class))
+	}
+	return 0
+}
+
+// acceptKeyLoss precedes a forced recovery of the local replica of log; see keyfiles.Log.AcceptLoss.
+func (n *Node) acceptKeyLoss(ctx context.Context, log ids.LogID) error {
+	var state replica.KeyFileState
+	var endOffset uint64
+	err := n.InspectReplica(ctx, log, false, func(r *replica.Replica) { state, endOffset = r.GetKeyFileState(), r.Position().NextOffset })
+	if files := n.keyFiles.FindLog(log); err == nil && files != nil {
+		return files.AcceptLoss(ctx, state, endOffset)
+	}
+	return err
+}
+
+// adoptKeyFiles adds the local key files to salvaged, a checkpoint of log. They may be the only copy of their keys.
+func (n *Node) adoptKeyFiles(log ids.LogID, salvaged *checkpoint.Checkpoint, isInherited bool) error {
+	files := n.keyFiles.FindLog(log)
+	if files == nil {
+		return nil
+	}
+	nonce, offsets, err := files.FindSalvagedFiles(isInherited)
+	if err != nil || nonce == 0 {
+		return err
+	}
+	state, err := sequencer.DecodeAppliedState(salvaged.Sequencer)
+	if err != nil {
+		return err
+	}
+	state.AdoptKeyFiles(nonce, offsets.Start, offsets.End)
+	salvaged.Sequencer = state.Encode(nil)
+	return nil
+}

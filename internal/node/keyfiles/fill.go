@@ -1,0 +1,125 @@
+package keyfiles
+
+// This file adds the ranges that a replica has missed or lost, from a peer or from its own records.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/keyindex"
+)
+
+// rebuiltFileKeyCount bounds the keys that a rebuild sorts at once.
+const rebuiltFileKeyCount = 1 << 16
+
+func (l *Log) findMissingRanges() []keyindex.Range {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.listMissingRanges(l.set.Load(), l.state)
+}
+
+// fillMissingRanges prefers a peer, whose files are merged already. A first failure may be that of a replay, whose floor is about to rise.
+func (l *Log) fillMissingRanges(ctx context.Context, failureCount int) error {
+	l.fillMutex.Lock()
+	defer l.fillMutex.Unlock()
+	if len(l.findMissingRanges()) == 0 {
+		return nil
+	}
+	defer l.reportChange()
+	err := l.manager.config.CallPeers(ctx, l.log, iosched.Snapshot, func(fetch Fetch) error { return l.importFiles(ctx, fetch) })
+	if failureCount > 0 {
+		for _, missing := range l.findMissingRanges() {
+			err = errors.Join(err, l.rebuildRange(ctx, missing, false))
+		}
+	}
+	if missing := l.findMissingRanges(); len(missing) > 0 {
+		return errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), err)
+	}
+	// The files of a former replica are no longer of use.
+	return l.manager.removeStoredReplicas(l.log, l.id)
+}
+
+// importFiles copies the files of one peer that have a missing offset. It fails unless they have all.
+func (l *Log) importFiles(ctx context.Context, fetch Fetch) error {
+	for {
+		missing := l.findMissingRanges()
+		if len(missing) == 0 {
+			return nil
+		}
+		// The peer may have merged its files since the last import.
+		offered, err := l.fetchRanges(fetch)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(offered, func(offsets keyindex.Range) bool { return slices.ContainsFunc(missing, offsets.Overlaps) })
+		if index < 0 {
+			return fmt.Errorf("%w: the peer has none of missing=%v", keyindex.ErrNotCovered, missing)
+		}
+		err = l.set.Load().ImportFile(ctx, iosched.Snapshot, offered[index], func(output io.Writer) error {
+			return l.copyFile(fetch, offered[index], output)
+		})
+		if errors.Is(err, keyindex.ErrCorrupt) {
+			_, _ = fetchAnswer(fetch, l.encodeRequest(requestHeader{Kind: requestVerification})) // Its scrub would find it too.
+		}
+		if err != nil {
+			return err
+		}
+		l.requestMerge()
+	}
+}
+
+// copyFile resumes a broken transfer for as long as each attempt makes progress.
+func (l *Log) copyFile(fetch Fetch, offsets keyindex.Range, output io.Writer) error {
+	for fileOffset := int64(0); ; {
+		startOffset := fileOffset
+		var writeErr error
+		err := fetch(l.encodeRequest(requestHeader{Kind: requestFile, Offsets: offsets, FileOffset: fileOffset}), func(data []byte) error {
+			fileOffset += int64(len(data))
+			_, writeErr = output.Write(data)
+			return writeErr
+		})
+		if err == nil || writeErr != nil || fileOffset == startOffset {
+			return err
+		}
+	}
+}
+
+// rebuildRange writes files for the end of offsets, as far back as the local records reach. If isLossAccepted, the last file also
+// claims the rest of offsets.
+func (l *Log) rebuildRange(ctx context.Context, offsets keyindex.Range, isLossAccepted bool) error {
+	set := l.set.Load()
+	var keys []sequencer.Key
+	var writeErr error
+	writeKeys := func(start uint64) error {
+		if start < offsets.End {
+			writeErr = l.writeFile(ctx, iosched.Snapshot, set, keyindex.Range{Start: start, End: offsets.End}, keys)
+		}
+		offsets.End, keys = start, keys[:0]
+		return writeErr
+	}
+	scanErr := l.manager.config.ScanRecords(l.log, offsets.Start, offsets.End, func(key sequencer.Key) error {
+		if keys = append(keys, key); len(keys) == rebuiltFileKeyCount {
+			return writeKeys(key.Offset)
+		}
+		return ctx.Err()
+	})
+	switch {
+	case writeErr != nil || ctx.Err() != nil || errors.Is(scanErr, ErrRecordsPending):
+		return errors.Join(scanErr, ctx.Err())
+	case scanErr == nil:
+		return writeKeys(offsets.Start)
+	case isLossAccepted:
+		l.manager.config.Logger.Warn("recovering a log without some idempotency keys, which have no key file and no readable record",
+			"log", l.log, "first_offset", offsets.Start, "end_offset", offsets.End, "error", scanErr)
+		return writeKeys(offsets.Start)
+	case len(keys) > 0:
+		return errors.Join(scanErr, writeKeys(keys[len(keys)-1].Offset))
+	default:
+		return scanErr
+	}
+}

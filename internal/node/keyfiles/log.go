@@ -1,0 +1,261 @@
+package keyfiles
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/keyindex"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
+)
+
+// urgentMergeFileCount is the number of files from which merges no longer yield to other background work. Each file slows each append.
+const urgentMergeFileCount = 32
+
+// Log is the key files of one replica.
+type Log struct {
+	manager *Manager
+	log     ids.LogID
+	id      ids.ReplicaID
+	post    func(input func(*replica.Replica))
+	jobs    sync.WaitGroup
+	// set is nil until the replica has named a nonce, and the directory has been listed. openMutex serialises that.
+	set       atomic.Pointer[keyindex.Set]
+	openMutex iolock.Mutex
+	// fillMutex is held while missing ranges are added.
+	fillMutex iolock.Mutex
+	// isUsed means that the replica has needed the filters since the last evictIdleFilters.
+	isUsed atomic.Bool
+
+	// mutex guards the rest, and is never held during I/O.
+	mutex    sync.Mutex
+	ctx      context.Context
+	cancel   context.CancelFunc
+	isClosed bool
+	state    replica.KeyFileState
+	// queue has the files to write, oldest first. The first stays until it is durable.
+	queue                                             []*replica.KeyFile
+	writeJob, expiryJob, mergeJob, fillJob, verifyJob job
+	filters                                           filterState
+	usage                                             diskUsage
+}
+
+func getQueuedBytes(file *replica.KeyFile) int64 {
+	return int64(len(file.Keys)) * int64(unsafe.Sizeof(sequencer.Key{}))
+}
+
+// Update implements replica.KeyFiles.
+func (l *Log) Update(state replica.KeyFileState, file *replica.KeyFile) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	former := l.state
+	l.state = state
+	if former.IsLeader && !state.IsLeader {
+		l.releaseFilters()
+	}
+	if file != nil {
+		l.usage.addKeys(len(file.Keys), state.Window)
+		if l.manager.queueBudget.TryAcquire(getQueuedBytes(file)) {
+			l.queue = append(l.queue, file)
+		}
+	}
+	if former.Nonce == 0 || state.End != former.End || state.IsDeferred != former.IsDeferred {
+		l.requestJob(&l.writeJob, "write", l.manager.writeSlots, l.writeQueuedFiles)
+	}
+	if former.Nonce == 0 || state.Floor != former.Floor {
+		l.requestJob(&l.expiryJob, "expire", l.manager.writeSlots, l.removeExpiredFiles)
+	}
+}
+
+func (l *Log) getState() replica.KeyFileState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state
+}
+
+// GetCoverage implements replica.KeyFiles.
+func (l *Log) GetCoverage() replica.KeyCoverage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	coverage := replica.KeyCoverage{End: l.state.Floor, QueuedEnd: l.state.End}
+	set := l.set.Load()
+	if set != nil {
+		coverage.End = set.GetCoveredEnd(l.state.Floor)
+	}
+	if missing := l.listMissingRanges(set, l.state); len(missing) > 0 {
+		coverage.QueuedEnd = missing[0].Start
+	}
+	return coverage
+}
+
+// listMissingRanges returns the ranges that state requires, and that neither set, which may be nil, nor the queue has.
+// It requires l.mutex.
+func (l *Log) listMissingRanges(set *keyindex.Set, state replica.KeyFileState) (missing []keyindex.Range) {
+	var present []keyindex.Range
+	if set != nil {
+		present = set.ListRanges()
+	}
+	for _, file := range l.queue {
+		present = append(present, keyindex.Range{Start: file.Start, End: file.End})
+	}
+	return keyindex.SubtractRanges(keyindex.Range{Start: state.Floor, End: state.End}, present)
+}
+
+// openSet returns the files with nonce. A replica's nonce never changes.
+func (l *Log) openSet(ctx context.Context, nonce uint64) (*keyindex.Set, error) {
+	l.openMutex.Lock()
+	defer l.openMutex.Unlock()
+	if set := l.set.Load(); set != nil {
+		return set, nil
+	}
+	m := l.manager
+	if err := m.createRoot(); err != nil {
+		return nil, err
+	}
+	set, err := keyindex.Open(keyindex.Options{
+		FS: m.config.FS, Scheduler: m.config.Scheduler, MemoryBudget: m.filterBudget, Path: m.getPath(l.log, l.id), Log: l.log, Nonce: nonce,
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The coverage counts for the majority that lets a leader raise the floor.
+	if _, err := set.SyncCoveredEnd(ctx, iosched.WAL, 0); err != nil {
+		return nil, err
+	}
+	l.set.Store(set)
+	l.reportChange()
+	return set, nil
+}
+
+// reportChange follows whatever may have changed the coverage.
+func (l *Log) reportChange() {
+	l.post((*replica.Replica).OnKeyFilesChanged)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.state.IsDeferred && len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {
+		l.requestJob(&l.fillJob, "fetch", l.manager.fillSlots, l.fillMissingRanges)
+	}
+}
+
+func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
+	set, err := l.openSet(ctx, l.getState().Nonce)
+	if err != nil {
+		return err
+	}
+	defer l.reportChange()
+	l.mutex.Lock()
+	queue, floor := slices.Clone(l.queue), l.state.Floor
+	l.mutex.Unlock()
+	for _, file := range queue {
+		if start := max(file.Start, floor); set.GetCoveredEnd(start) < file.End {
+			if err := l.writeFile(ctx, iosched.Apply, set, keyindex.Range{Start: file.Start, End: file.End}, file.Keys); err != nil {
+				return err
+			}
+		}
+		l.mutex.Lock()
+		l.queue = slices.Delete(l.queue, 0, 1)
+		l.mutex.Unlock()
+		l.manager.queueBudget.Release(getQueuedBytes(file))
+	}
+	return nil
+}
+
+// writeFile reorders keys.
+func (l *Log) writeFile(ctx context.Context, class iosched.Class, set *keyindex.Set, offsets keyindex.Range, keys []sequencer.Key) error {
+	slices.SortFunc(keys, keyindex.CompareKeys)
+	err := set.WriteFile(ctx, class, offsets, func(yield func(sequencer.Key, error) bool) {
+		for _, key := range keys {
+			if !yield(key, nil) {
+				return
+			}
+		}
+	})
+	if err == nil {
+		l.requestMerge()
+	}
+	return err
+}
+
+func (l *Log) requestMerge() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.requestJob(&l.mergeJob, "merge", l.manager.mergeSlots, l.mergeFiles)
+}
+
+// mergeFiles performs one merge, so that the logs take turns.
+func (l *Log) mergeFiles(ctx context.Context, _ int) error {
+	set := l.set.Load()
+	defer l.measureFiles()
+	// The next write requests it again.
+	if l.manager.config.IsDiskFull() {
+		return nil
+	}
+	class := iosched.Maintenance
+	if len(set.ListRanges()) >= urgentMergeFileCount {
+		class = iosched.Snapshot
+	}
+	isRepeatNeeded, err := set.Compact(ctx, class, l.getState().Window)
+	if errors.Is(err, keyindex.ErrCorrupt) {
+		l.reportDamage(err)
+	}
+	if isRepeatNeeded {
+		l.requestMerge()
+	}
+	return err
+}
+
+// removeExpiredFiles uses a floor that is committed, but maybe not checkpointed. A restart then lacks files until its replay reaches it.
+func (l *Log) removeExpiredFiles(ctx context.Context, _ int) error {
+	state := l.getState()
+	set, err := l.openSet(ctx, state.Nonce)
+	if err != nil {
+		return err
+	}
+	defer l.measureFiles()
+	if err := set.RemoveExpiredFiles(ctx, iosched.Apply, state.Floor); err != nil || set.GetCoveredEnd(state.Floor) < state.End {
+		return err
+	}
+	return l.manager.removeStoredReplicas(l.log, l.id)
+}
+
+// Verify reads all files of l, and replaces the damaged ones in the background. It returns their size.
+func (l *Log) Verify(ctx context.Context, class iosched.Class) (sizeBytes int64) {
+	set := l.set.Load()
+	if set == nil {
+		return 0
+	}
+	if err := set.Verify(ctx, class); errors.Is(err, keyindex.ErrCorrupt) {
+		l.reportDamage(err)
+	} else {
+		l.reportChange()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.usage.storedBytes
+}
+
+func (l *Log) reportDamage(err error) {
+	l.manager.config.Logger.Warn("a key file is damaged; it is replaced from a peer or from the records", "log", l.log, "error", err)
+	l.reportChange()
+	// Other files may have its range already.
+	l.requestMerge()
+}
+
+// releaseMemory returns the budgets of a closed log, and reports whether that may have a directory.
+func (l *Log) releaseMemory() (hasDirectory bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.queue {
+		l.manager.queueBudget.Release(getQueuedBytes(file))
+	}
+	l.queue = nil
+	l.releaseFilters()
+	return l.set.Load() != nil
+}
