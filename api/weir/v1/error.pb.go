@@ -158,8 +158,10 @@ type Error struct {
 	// and the offset from which records may differ from those that the client has read.
 	RecoveryGeneration uint32 `protobuf:"varint,9,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
 	RecoveryOffset     uint64 `protobuf:"varint,10,opt,name=recovery_offset,json=recoveryOffset,proto3" json:"recovery_offset,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With IDEMPOTENCY_CONFLICT: the offset of the first record that the key has stored. Retention may have removed it.
+	OriginalOffset uint64 `protobuf:"varint,11,opt,name=original_offset,json=originalOffset,proto3" json:"original_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -262,11 +264,18 @@ func (x *Error) GetRecoveryOffset() uint64 {
 	return 0
 }
 
+func (x *Error) GetOriginalOffset() uint64 {
+	if x != nil {
+		return x.OriginalOffset
+	}
+	return 0
+}
+
 var File_weir_v1_error_proto protoreflect.FileDescriptor
 
 const file_weir_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/error.proto\x12\aweir.v1\"\xfc\x02\n" +
+	"\x13weir/v1/error.proto\x12\aweir.v1\"\xa5\x03\n" +
 	"\x05Error\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.weir.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -279,7 +288,8 @@ const file_weir_v1_error_proto_rawDesc = "" +
 	"\rfencing_token\x18\b \x01(\x06R\ffencingToken\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGeneration\x12'\n" +
 	"\x0frecovery_offset\x18\n" +
-	" \x01(\x04R\x0erecoveryOffset*\xa3\x04\n" +
+	" \x01(\x04R\x0erecoveryOffset\x12'\n" +
+	"\x0foriginal_offset\x18\v \x01(\x04R\x0eoriginalOffset*\xa3\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fERROR_CODE_BUSY\x10\x01\x12\x16\n" +

@@ -50,6 +50,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OriginalOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalOffset))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.RecoveryOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryOffset))
 		i--
@@ -145,6 +150,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.RecoveryOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryOffset))
+	}
+	if m.OriginalOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -390,6 +398,25 @@ func (m *Error) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalOffset", wireType)
+			}
+			m.OriginalOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -664,6 +691,25 @@ func (m *Error) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalOffset", wireType)
+			}
+			m.OriginalOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
