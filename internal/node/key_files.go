@@ -28,7 +28,7 @@ func (n *Node) openKeyFiles() (err error) {
 	if _, err := datadir.InheritStore(n.fileSystem, path, n.config.FormerDirectories); err != nil {
 		return err
 	}
-	shareBytes := budget.Keys.ComputeBytes(n.config.MemoryLimit)
+	shareBytes := budget.KeyFilters.ComputeBytes(n.config.MemoryLimit)
 	n.keyFiles, err = keyfiles.NewManager(keyfiles.Config{
 		FS: n.fileSystem, Scheduler: n.disk, Path: path, Logger: n.config.Logger,
 		FilterBytes: shareBytes - shareBytes/keyQueueDivisor, QueueBytes: shareBytes / keyQueueDivisor,
@@ -55,12 +55,12 @@ func (n *Node) openKeyFileRequest(log ids.LogID, request []byte) (io.ReadCloser,
 	return n.keyFiles.OpenRequest(n.ctx, log, request)
 }
 
-// verifyKeyFiles returns the size of the files.
-func (n *Node) verifyKeyFiles(log ids.LogID, class iosched.Class) uint64 {
+// verifyKeyFiles is keyfiles.Log.Verify for the replica of log, if there is one.
+func (n *Node) verifyKeyFiles(ctx context.Context, log ids.LogID, class iosched.Class) (sizeBytes int64, err error) {
 	if files := n.keyFiles.FindLog(log); files != nil {
-		return uint64(files.Verify(n.ctx, class))
+		return files.Verify(ctx, class)
 	}
-	return 0
+	return 0, nil
 }
 
 // acceptKeyLoss precedes a forced recovery of the local replica of log; see keyfiles.Log.AcceptLoss.

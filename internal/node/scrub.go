@@ -36,7 +36,8 @@ func (n *Node) scrubReplicas() {
 		verifiedBytes = 0
 		for log := range n.IterateLogs {
 			n.scrubReplica(log, iosched.Maintenance)
-			verifiedBytes += n.verifyKeyFiles(log, iosched.Maintenance)
+			keyFileBytes, _ := n.verifyKeyFiles(n.ctx, log, iosched.Maintenance) // The repair of a range logs its failure.
+			verifiedBytes += uint64(keyFileBytes)
 			if status, err := n.engine.Status(log); err == nil {
 				verifiedBytes += status.StoredBytes
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 // applyPollInterval is how often ComputeHash checks whether apply has caught up.
@@ -83,6 +84,9 @@ func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, end
 	hash, err := n.engine.ComputeHash(ctx, log, endOffset)
 	if err != nil {
 		n.reportDamage(log, err)
+		return nil, err
+	}
+	if _, err := n.verifyKeyFiles(ctx, log, iosched.ClientRead); err != nil {
 		return nil, err
 	}
 	return binary.BigEndian.AppendUint64(nil, hash), nil

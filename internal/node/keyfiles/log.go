@@ -3,6 +3,7 @@ package keyfiles
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -225,20 +226,26 @@ func (l *Log) removeExpiredFiles(ctx context.Context, _ int) error {
 	return l.manager.removeStoredReplicas(l.log, l.id)
 }
 
-// Verify reads all files of l, and replaces the damaged ones in the background. It returns their size.
-func (l *Log) Verify(ctx context.Context, class iosched.Class) (sizeBytes int64) {
-	set := l.set.Load()
-	if set == nil {
-		return 0
+// Verify reads all files of l, and replaces the damaged ones in the background. It returns their size, and an error if a file
+// is damaged or a range is missing.
+func (l *Log) Verify(ctx context.Context, class iosched.Class) (sizeBytes int64, err error) {
+	nonce := l.getState().Nonce
+	if nonce == 0 {
+		return 0, nil
 	}
-	if err := set.Verify(ctx, class); errors.Is(err, keyindex.ErrCorrupt) {
+	set, err := l.openSet(ctx, nonce)
+	if err != nil {
+		return 0, err
+	}
+	if err = set.Verify(ctx, class); errors.Is(err, keyindex.ErrCorrupt) {
 		l.reportDamage(err)
 	} else {
 		l.reportChange()
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.usage.storedBytes
+	if missing := l.findMissingRanges(); len(missing) > 0 {
+		err = errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), err)
+	}
+	return set.MeasureFileBytes(), err
 }
 
 func (l *Log) reportDamage(err error) {

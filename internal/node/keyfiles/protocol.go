@@ -165,7 +165,7 @@ func (l *Log) requestVerification() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.requestJob(&l.verifyJob, "verify", l.manager.mergeSlots, func(ctx context.Context, _ int) error {
-		l.Verify(ctx, iosched.Snapshot)
+		_, _ = l.Verify(ctx, iosched.Snapshot) // It has reported the damage.
 		return nil
 	})
 }

@@ -30,7 +30,7 @@ func (l *Log) AcceptLoss(ctx context.Context, state replica.KeyFileState, endOff
 	l.fillMutex.Lock()
 	defer l.fillMutex.Unlock()
 	defer l.reportChange()
-	l.Verify(ctx, iosched.Snapshot)
+	_, _ = l.Verify(ctx, iosched.Snapshot) // A damaged file becomes a missing range.
 	if err := set.RemoveKeysFrom(ctx, iosched.Snapshot, endOffset); err != nil {
 		return err
 	}
