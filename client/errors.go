@@ -107,7 +107,7 @@ func convertFailure(failure *weirv1.Error) *Error {
 		FirstOffset: failure.FirstOffset,
 		NextOffset:  failure.NextOffset,
 
-		OriginalOffset: failure.OriginalOffset,
+		OriginalOffset:     failure.OriginalOffset,
 		RecoveryGeneration: failure.RecoveryGeneration,
 		RecoveryOffset:     failure.RecoveryOffset,
 	}
