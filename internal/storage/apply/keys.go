@@ -47,9 +47,9 @@ func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequenc
 	return keys, nil
 }
 
-// AnnotateKeys returns what LoadKeys needs of a missing range, given its part of the result. It is nil if no key is live.
+// AnnotateKeys returns what LoadKeys needs of a missing range, given its part of the result. It is nil if no key is recent.
 func (s *State) AnnotateKeys(keys []sequencer.Key) *store.Annotations {
-	if !s.Sequencer.IsKeyLive(&s.LastKey) {
+	if !s.Sequencer.IsKeyRecent(&s.LastKey) {
 		return nil
 	}
 	annotations := &store.Annotations{FirstOffset: s.FirstKeyOffset}
