@@ -82,7 +82,20 @@ func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim)
 }
 
 func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	err := s.Engine.Install(ctx, log, checkpoint)
+	return s.finishInstall(log, s.Engine.Install(ctx, log, checkpoint))
+}
+
+func (s snapshotStore) InstallTail(ctx context.Context, log ids.LogID, tail engine.Tail, acknowledged engine.AcknowledgedEnd) error {
+	return s.finishInstall(log, s.Engine.InstallTail(ctx, log, tail, acknowledged))
+}
+
+func (s snapshotStore) CreateTail(log ids.LogID, from store.Position) (engine.Tail, error) {
+	tail, err := s.Engine.CreateTail(log, from)
+	s.node.reportDamage(log, err)
+	return tail, err
+}
+
+func (s snapshotStore) finishInstall(log ids.LogID, err error) error {
 	s.node.reportDamage(log, err)
 	if err == nil && s.CountUnconvertedBytes(log) > 0 {
 		s.node.requestConversion()

@@ -187,6 +187,7 @@ func (h *HostedReplica) OnHistoryComplete(ids.LogID) {
 func (h *HostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
 	request := snapshot.Request{
 		Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent,
+		AllowsTail: recovery.AllowsTail,
 	}
 	for _, source := range recovery.Sources {
 		request.Sources = append(request.Sources, source.Node())

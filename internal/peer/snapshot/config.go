@@ -26,6 +26,10 @@ type Store interface {
 	TrimImport(ctx context.Context, log ids.LogID, firstOffset uint64) error
 	DiscardImport(log ids.LogID) error
 	Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error
+	CanCreateTail(log ids.LogID) bool
+	CreateTail(log ids.LogID, from store.Position) (engine.Tail, error)
+	FindAcknowledgedEnd(log ids.LogID) (engine.AcknowledgedEnd, error)
+	InstallTail(ctx context.Context, log ids.LogID, tail engine.Tail, acknowledged engine.AcknowledgedEnd) error
 }
 
 // Config configures a Manager.
@@ -57,6 +61,8 @@ type Request struct {
 	Leader ids.NodeID
 	// Urgent says that the log has no quorum without this replica. It goes first and is not paced.
 	Urgent bool
+	// AllowsTail lets the snapshot skip the records after those that the replica has acknowledged. It needs cluster version 4.
+	AllowsTail bool
 }
 
 // Progress describes a recovery.

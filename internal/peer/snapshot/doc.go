@@ -9,6 +9,10 @@
 // remainder is small it fixes a checkpoint, sends the bytes up to it and then the checkpoint, which the
 // receiver installs. Package transfer carries the requests and the chunks.
 //
+// If the request allows a tail, the source sends only the records that the receiver has acknowledged, and then its newest
+// checkpoint with the live keys. The rest becomes a missing range, for package fetcher. Following the end is thus left to
+// the replicas that must be whole: the catalog's, restricted ones, and those of logs below cluster version 4.
+//
 // # Scheduling
 //
 // A fixed number of recoveries transfer at once, in turns. A recovery gives up its

@@ -67,6 +67,7 @@ func New(config Config) *Manager {
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	config.Endpoint.SetHandler(transfer.RequestPull, m.servePull)
+	config.Endpoint.SetHandler(transfer.RequestTail, m.serveTail)
 	config.Endpoint.SetHandler(transfer.RequestCatalog, m.serveCatalog)
 	m.goroutines.Go(m.measureUntilClosed)
 	return m

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -15,12 +14,16 @@ import (
 
 var errSourceBehind = errors.New("source has not applied the target index")
 
-// pullChunks sends one request to source and passes each chunk to handleChunk, which is transfer.Pull.OnChunk. It returns the
-// checkpoint, or nil if the source has more to send.
-func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request transfer.PullRequest,
-	handleChunk func(chunk store.Chunk, sourceTime time.Duration) error) (*checkpoint.Checkpoint, error) {
+// pullChunks sends one request to source and passes each chunk to handleChunk, which is transfer.Pull.OnChunk. It returns nil
+// if the source has more to send. The result can be a tail unless acknowledged is nil.
+func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request transfer.PullRequest, acknowledged *engine.AcknowledgedEnd,
+	handleChunk func(chunk store.Chunk, sourceTime time.Duration) error) (*result, error) {
+	var prefix []byte
+	if acknowledged != nil {
+		prefix = transfer.Encode(tailRequest{Kind: transfer.RequestTail, AcknowledgedByte: acknowledged.Byte})
+	}
 	kind, payload, err := m.config.Endpoint.Pull(ctx, source, transfer.Pull{
-		EncodeRequest:     request.Encode,
+		EncodeRequest:     func(maxChunkBytes uint32) []byte { return append(prefix, request.Encode(maxChunkBytes)...) },
 		Class:             request.SelectClass(),
 		PredictFileOffset: func(streamByte uint64) uint64 { return m.config.Store.PredictFileOffset(request.Log, streamByte) },
 		OnNotice:          func(payload []byte) error { return m.applySourceTrim(ctx, request.Log, payload) },
@@ -35,11 +38,7 @@ func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request tra
 	case kind == transfer.ReplyBehind:
 		return nil, errSourceBehind
 	case kind == transfer.ReplyResult:
-		saved, err := checkpoint.Decode(payload)
-		if err != nil {
-			return nil, err
-		}
-		return &saved, nil
+		return decodeResult(payload, acknowledged != nil)
 	}
 	return nil, nil
 }

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -43,6 +43,8 @@ type recovery struct {
 	// Owned by the recovery's goroutine.
 	failureCounts map[ids.NodeID]int
 	retryDelay    time.Duration
+	// acknowledged is nil unless the request allows a tail. It is read again after each installation.
+	acknowledged *engine.AcknowledgedEnd
 }
 
 func (r *recovery) run() {
@@ -104,13 +106,13 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 		return errNoSource
 	}
 	source := claim.Node
-	checkpoint, err := r.transferChunks(ctx, claim, request)
-	if checkpoint != nil {
-		weight := min(int64(len(checkpoint.Sequencer))+installOverheadBytes, installLimitBytes)
+	last, err := r.transferChunks(ctx, claim, request)
+	if last != nil {
+		weight := min(int64(len(last.Checkpoint.Sequencer)+len(last.Keys)*sequencer.EncodedKeyBytes)+installOverheadBytes, installLimitBytes)
 		err = m.installBytes.Acquire(ctx, weight)
 		if err == nil {
 			releaseSlot()
-			err = r.installCheckpoint(request.Log, *checkpoint)
+			err = r.installResult(request.Log, last)
 			m.installBytes.Release(weight)
 		}
 	}
@@ -128,37 +130,47 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	return fmt.Errorf("snapshot from node=%d: %w", source, err)
 }
 
-// transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
-// bytes cover, or nil if the turn ended first.
+// transferChunks pulls from the claimed source and releases it. It returns nil if the turn ended before the
+// result.
 func (r *recovery) transferChunks(
 	ctx context.Context, claim *transfer.Claim, request Request,
-) (checkpoint *checkpoint.Checkpoint, err error) {
+) (last *result, err error) {
 	source := claim.Node
-	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < timeSlice; {
-		checkpoint, err = r.pullOnce(ctx, source)
+	for start := time.Now(); last == nil && err == nil && time.Since(start) < timeSlice; {
+		last, err = r.pullOnce(ctx, source)
 	}
 	r.releaseSource(claim, errors.Is(err, transfer.ErrStreamFailed) && ctx.Err() == nil)
 	// Only a divergence from the leader discards progress, so that one damaged follower cannot cause it.
 	if errors.Is(err, store.ErrDiverged) && source == request.Leader {
 		err = errors.Join(err, r.manager.config.Store.DiscardImport(request.Log))
 	}
-	return checkpoint, err
+	return last, err
 }
 
-func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint.Checkpoint, error) {
+func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*result, error) {
 	m := r.manager
 	m.mutex.Lock()
 	request := transfer.PullRequest{
 		Urgent: r.request.Urgent, Log: r.request.Log, TargetIndex: r.request.TargetIndex,
 		ReceivedBytes: r.meter.receivedBytes,
 	}
+	allowsTail := r.request.AllowsTail
 	m.mutex.Unlock()
+	if !allowsTail {
+		r.acknowledged = nil
+	} else if r.acknowledged == nil {
+		acknowledged, err := m.config.Store.FindAcknowledgedEnd(request.Log)
+		if err != nil {
+			return nil, err
+		}
+		r.acknowledged = &acknowledged
+	}
 	var err error
 	request.From, err = m.config.Store.ImportPosition(request.Log)
 	if err != nil {
 		return nil, err
 	}
-	return m.pullChunks(ctx, source, request, func(chunk store.Chunk, sourceTime time.Duration) error {
+	return m.pullChunks(ctx, source, request, r.acknowledged, func(chunk store.Chunk, sourceTime time.Duration) error {
 		position, err := m.config.Store.Import(ctx, request.Log, chunk)
 		m.recordImport(len(chunk.Frames), err)
 		if err != nil {
@@ -172,15 +184,20 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint
 	})
 }
 
-// installCheckpoint offers the checkpoint to the store and ends the recovery unless the replica has asked
+// installResult offers the checkpoint to the store and ends the recovery unless the replica has asked
 // for more in the meantime.
-func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	m := r.manager
+func (r *recovery) installResult(log ids.LogID, last *result) (err error) {
+	m, checkpoint := r.manager, last.Checkpoint
 	m.mutex.Lock()
 	requestCount := r.requestCount
 	m.mutex.Unlock()
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
-	err := m.config.Store.Install(m.ctx, log, checkpoint)
+	if last.isTail {
+		err = m.config.Store.InstallTail(m.ctx, log, last.Tail, *r.acknowledged)
+	} else {
+		err = m.config.Store.Install(m.ctx, log, checkpoint)
+	}
+	r.acknowledged = nil
 	_, isUnusable := errors.AsType[*engine.UnusableImportError](err)
 	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
 	if errors.Is(err, store.ErrDiverged) ||

@@ -387,7 +387,7 @@ func TestPullEndsAtChunkLimit(t *testing.T) {
 	leader, _, receiver := startCluster(t, nodeSetup{})
 	newLogWriter(testLog).appendRecords(2*transfer.MaxPullChunks*transfer.MinChunkBytes/largeValueBytes, largeValueBytes, leader)
 	chunkCount := 0
-	saved, err := receiver.pullChunks(t.Context(), leaderID, transfer.PullRequest{Log: testLog},
+	saved, err := receiver.pullChunks(t.Context(), leaderID, transfer.PullRequest{Log: testLog}, nil,
 		func(store.Chunk, time.Duration) error {
 			chunkCount++
 			return nil

@@ -28,9 +28,16 @@ type servedPull struct {
 	rateLimit float64
 	// unsentTrim is zero after the first chunk.
 	unsentTrim engine.SourceTrim
+	// tailRequest is nil if the receiver needs all frames. Otherwise allowsTail says whether the source can skip some.
+	tailRequest *tailRequest
+	allowsTail  bool
 }
 
 func (m *Manager) servePull(stream *transport.Stream, body []byte) error {
+	return m.serveRequest(stream, body, nil)
+}
+
+func (m *Manager) serveRequest(stream *transport.Stream, body []byte, tail *tailRequest) error {
 	request, err := transfer.DecodePullRequest(body)
 	if err != nil {
 		return err
@@ -38,11 +45,13 @@ func (m *Manager) servePull(stream *transport.Stream, body []byte) error {
 	return m.config.Endpoint.Respond(stream, request.Urgent, func(response *transfer.Response) (transfer.ReplyKind, []byte, error) {
 		pull := &servedPull{manager: m, peer: stream.Peer(), response: response, request: request, position: request.From}
 		pull.pacer.limiter = m.moveLimiter
+		pull.tailRequest, pull.allowsTail = tail, tail != nil && m.config.Store.CanCreateTail(request.Log)
 		return pull.sendRounds()
 	})
 }
 
-// sendRounds sends the stream up to successive checkpoints until one is close or the pull reaches its limits.
+// sendRounds sends the stream up to successive checkpoints until one is close, a tail can skip the rest, or the pull reaches
+// its limits.
 func (p *servedPull) sendRounds() (transfer.ReplyKind, []byte, error) {
 	deadline := time.Now().Add(transfer.PullDuration)
 	chunkCount := 0
@@ -63,32 +72,48 @@ func (p *servedPull) sendRounds() (transfer.ReplyKind, []byte, error) {
 		if p.isMove(saved.Configuration) {
 			p.rateLimit = p.manager.config.GetMoveRateLimit()
 		}
-		final := end.Byte <= p.position.Byte+finalGapBytes
-		for p.position.Byte < end.Byte {
+		final, stopByte := end.Byte <= p.position.Byte+finalGapBytes, end.Byte
+		isSkipping := p.shouldSkip(end.Byte)
+		if isSkipping {
+			final, stopByte = false, p.tailRequest.AcknowledgedByte
+		}
+		for p.position.Byte < stopByte {
 			isExpired := time.Now().After(deadline) && p.pacer.creditBytes == 0
 			if !final && (chunkCount >= transfer.MaxPullChunks || isExpired) {
 				return transfer.ReplyContinue, nil, nil
 			}
 			chunkCount++
-			skipped, err := p.sendChunk(end.Byte, p.computeChunkBytes(end.Byte, p.response.LimitChunkBytes()))
+			skipped, err := p.sendChunk(end.Byte, p.computeChunkBytes(stopByte, p.response.LimitChunkBytes()))
 			if err != nil {
 				return 0, nil, err
 			}
 			// Retention may have removed bytes that this checkpoint needs, so a newer one must follow.
 			final = final && !skipped
 		}
+		last := &result{Tail: engine.Tail{Checkpoint: saved}}
 		switch {
+		case isSkipping && p.position.Byte < end.Byte:
+			last, err = p.createTail()
+			if err != nil {
+				return 0, nil, err
+			} else if last == nil {
+				continue
+			}
 		case !final:
 			continue
 		// A receiver that is further ahead checks the end against its own bytes, which may be of another history.
 		case p.position.Byte == end.Byte && p.position != end:
 			return 0, nil, store.ErrDiverged
-		case saved.Index < p.request.TargetIndex:
+		}
+		if last.Checkpoint.Index < p.request.TargetIndex {
 			return transfer.ReplyBehind, nil, nil
 		}
 		// A receiver with a full disk may hold all frames in memory, and so get no chunk.
-		if p.position == end {
+		if p.position == end || last.isTail {
 			p.response.SendNotice(p.takeTrim())
+		}
+		if p.tailRequest != nil {
+			return transfer.ReplyResult, last.encode(), nil
 		}
 		return transfer.ReplyResult, checkpoint.Append(nil, &saved), nil
 	}

@@ -21,6 +21,7 @@ const (
 	RequestQuery   RequestKind = 129
 	RequestPiece   RequestKind = 130
 	RequestFile    RequestKind = 131
+	RequestTail    RequestKind = 132
 )
 
 // ReplyKind identifies a frame that a source sends.
