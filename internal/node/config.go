@@ -62,6 +62,8 @@ type Config struct {
 	HeapUsagePercent func() int64
 	// IsStarved, if not nil, returns health.Report.IsStarved.
 	IsStarved func() bool
+	// GetZone is that of liveness.Config.
+	GetZone func(ids.NodeID) string
 	// OnLeadership, if not nil, is called when the node has become the leader of a log. It must not block.
 	OnLeadership func(ids.LogID)
 	// GetClusterVersion returns the newest cluster version that the node knows. It is goroutine-safe and does not

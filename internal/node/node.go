@@ -246,7 +246,7 @@ func (n *Node) start() {
 	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
 	n.monitor.Store(liveness.Start(liveness.Config{
 		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.takeHealthReport,
-		OnHealth: n.publishHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
+		OnHealth: n.publishHealth, OnChange: n.handlePeerChange, GetZone: n.config.GetZone, Logger: n.config.Logger,
 	}))
 	n.transfers = n.newTransferEndpoint()
 	n.fetcher = n.newFetcher()

@@ -176,6 +176,8 @@ func (m *fakeMember) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.fixture.members[id].connection, nil
 }
 
+func (m *fakeMember) ExtendTimeout(timeout time.Duration) time.Duration { return timeout }
+
 func (m *fakeMember) SelectConnection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.Connection(id)
 }

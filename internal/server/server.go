@@ -82,6 +82,8 @@ type Cluster interface {
 	NodeID() ids.NodeID
 	Connection(node ids.NodeID) (*grpc.ClientConn, error)
 	SelectConnection(node ids.NodeID) (*grpc.ClientConn, error)
+	// ExtendTimeout adds the time that a call to the farthest node spends in the network.
+	ExtendTimeout(timeout time.Duration) time.Duration
 	FindTunnelHop(target ids.NodeID) ids.NodeID
 	Ready() bool
 }

@@ -162,6 +162,8 @@ func (h *host) Now() time.Duration { return h.now - h.node.bootTime }
 
 func (h *host) WallClock() int64 { return int64(time.Hour + h.now + h.node.wallClockOffset) }
 
+func (h *host) GetDistance(ids.NodeID) time.Duration { return 0 }
+
 func (h *host) GetHealth(id ids.NodeID) health.Report {
 	peer := h.nodes[id-1]
 	report := peer.getHealth()

@@ -40,6 +40,9 @@ type Options struct {
 	NodeCount int
 	// Zones are assigned to the nodes in turn.
 	Zones []string
+	// GetZoneRoundTrip, if not nil, returns the distance between two zones. Network.Heal removes it. ClientHost and
+	// OperatorHost are in the first zone.
+	GetZoneRoundTrip func(zone, otherZone string) time.Duration
 	Seed  uint64
 	// IsSecure enables TLS and tokens. The clients that the cluster creates then have the first admin token.
 	IsSecure bool

@@ -94,6 +94,9 @@ func (c *Cluster) AddNode() *Node {
 	if c.options.Configure != nil {
 		c.options.Configure(&n.Settings)
 	}
+	if c.options.GetZoneRoundTrip != nil {
+		c.setZoneDelays(n)
+	}
 	c.t.Cleanup(func() {
 		n.Kill()
 		n.goroutines.Wait()
@@ -103,6 +106,20 @@ func (c *Cluster) AddNode() *Node {
 	n.Logs = weirv1.NewLogServiceClient(connection)
 	c.Nodes = append(c.Nodes, n)
 	return n
+}
+
+// setZoneDelays delays the links between n and the existing hosts of other zones.
+func (c *Cluster) setZoneDelays(n *Node) {
+	zones := map[string]string{ClientHost: c.options.Zones[0], OperatorHost: c.options.Zones[0]}
+	for _, other := range c.Nodes {
+		zones[other.Name] = other.Settings.Zone
+	}
+	for host, zone := range zones {
+		if zone != n.Settings.Zone {
+			delay := c.options.GetZoneRoundTrip(zone, n.Settings.Zone) / 2
+			c.Network.SetLinks([]string{n.Name}, []string{host}, network.Conditions{Delay: delay})
+		}
+	}
 }
 
 // Start starts a process unless one is running. Without Settings.Join, it joins through all nodes of the cluster.

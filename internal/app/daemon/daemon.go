@@ -188,7 +188,15 @@ func (h Host) applyTo(config *cluster.Config) {
 	config.FS = h.FS
 	config.LookupHost = h.LookupHost
 	config.GetVersionLimit = h.GetVersionLimit
-	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.dialGRPC))
+	var meter socket.DistanceMeter
+	config.GetDistance = meter.Distance
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := h.dialGRPC(ctx, address)
+		if err == nil {
+			meter.RecordConnection(address, connection)
+		}
+		return connection, err
+	}))
 	config.Node.Network = h.Network
 	config.Node.MaxStoreFiles = h.Descriptors.StoreFiles
 	config.Node.Seed = h.Seed

@@ -56,6 +56,8 @@ type Config struct {
 	GetVersionLimit func() ids.ClusterVersion
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
 	DialOptions []grpc.DialOption
+	// GetDistance, if not nil, returns the round trip to the farthest node that DialOptions have connected to.
+	GetDistance func() time.Duration
 	Logger      *slog.Logger
 	// Node is the template for the node. ClusterID, NodeID, FS, Directory, Peers and IsRollbackPossible are filled in,
 	// and so are PeerAddress and Logger if they are empty.

@@ -63,7 +63,7 @@ func (c *Cluster) ProbeNodes(ctx context.Context, nodes []ids.NodeID, timeout ti
 func (c *Cluster) identifyNodes(
 	ctx context.Context, nodes []ids.NodeID, timeout time.Duration,
 ) map[ids.NodeID]*clusterv1.IdentifyResponse {
-	identities, _ := rpc.CallClusterService(ctx, c.dialNode, nodes, timeout,
+	identities, _ := rpc.CallClusterService(ctx, c.dialNode, nodes, c.ExtendTimeout(timeout),
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.IdentifyResponse, error) {
 			response, err := rpc.QueryNode(ctx, client.Identify, &clusterv1.IdentifyRequest{})
 			if response.GetClusterId() != client.Recipient.ClusterId || response.GetNodeId() != client.Recipient.NodeId {

@@ -57,10 +57,10 @@ func (c *Cluster) FindLeaders(
 	for _, id := range skippedNodes {
 		delete(queries, id)
 	}
-	timeout := leaderConfirmationTimeout
+	timeout := leaderConfirmationTimeout + c.GetDistance()
 	for log := range unanswered {
 		if leaders[log].Node == 0 {
-			timeout = leaderQueryTimeout
+			timeout = c.ExtendTimeout(leaderQueryTimeout)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

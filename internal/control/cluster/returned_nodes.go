@@ -32,7 +32,7 @@ func (c *Cluster) DialNewConnection(id ids.NodeID) (*grpc.ClientConn, error) {
 // without an attempt during its reconnection backoff, although the node may be back.
 func (c *Cluster) HasReturnedNode(ctx context.Context, nodes []ids.NodeID) bool {
 	state := c.Catalog()
-	answers, _ := rpc.CallNodes(ctx, nodes, redialTimeout, func(ctx context.Context, id ids.NodeID) (bool, error) {
+	answers, _ := rpc.CallNodes(ctx, nodes, c.ExtendTimeout(redialTimeout), func(ctx context.Context, id ids.NodeID) (bool, error) {
 		member := c.lookUpNode(state, id)
 		if member == nil {
 			return false, nil

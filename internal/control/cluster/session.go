@@ -174,6 +174,7 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.WitnessedPosition = s.witnessedPosition
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories()
+	config.GetZone = s.getZone
 	config.GetClusterVersion = s.ClusterVersion
 	config.EncodeNewerCatalog = s.encodeNewerCatalog
 	s.node, err = node.Open(config)

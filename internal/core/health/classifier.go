@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,8 +28,8 @@ const (
 	recoveryDuration = 5 * onsetDuration
 	// jitterDivisor discounts a round trip that has not lasted. A contended virtual machine has many of 20 to 30 ms.
 	jitterDivisor = 4
-	// maxDistance is the longest round trip that counts as the distance to a peer, if it has never been shorter.
-	maxDistance = failureDelay / 2
+	// maxLocalDistance is the longest round trip that counts as a distance, unless it is between two zones.
+	maxLocalDistance = failureDelay / 2
 )
 
 // criterion is one result in which nodes are compared. A node is slow if its value exceeds both ratio times the
@@ -71,11 +72,30 @@ type Observation struct {
 	MinRoundTrip time.Duration
 	// BaseRoundTrip is the lowest since the local process started.
 	BaseRoundTrip time.Duration
+	// RemoteZone is the peer's zone if the local node is in another, and empty otherwise.
+	RemoteZone string
 	// Silence is how long the peer has not answered.
 	Silence time.Duration
+
+	// distance is the part of a round trip that is no sign of a fault. Classify sets it.
+	distance time.Duration
 }
 
-func (o *Observation) getResponseTime() time.Duration { return max(o.RoundTrip, o.Silence) }
+func (o *Observation) getResponseTime() time.Duration { return max(o.RoundTrip-o.distance, o.Silence) }
+
+// measureDistances takes the distance of another zone from its nearest node, so that one which has been slow since its
+// start still differs from its neighbours.
+func measureDistances(peers []Observation) {
+	zoneDistances := map[string]time.Duration{}
+	for i := range peers {
+		if peer := &peers[i]; peer.RemoteZone != "" && peer.BaseRoundTrip > 0 {
+			zoneDistances[peer.RemoteZone] = min(cmp.Or(zoneDistances[peer.RemoteZone], peer.BaseRoundTrip), peer.BaseRoundTrip)
+		}
+	}
+	for i := range peers {
+		peers[i].distance = max(min(peers[i].BaseRoundTrip, maxLocalDistance), zoneDistances[peers[i].RemoteZone])
+	}
+}
 
 // Classifier judges one node and its peers. The zero value, with Node set, is ready for use. It is not goroutine-safe.
 type Classifier struct {
@@ -95,6 +115,7 @@ type Classifier struct {
 // Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last
 // call.
 func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Observation) Table {
+	measureDistances(peers)
 	lasting := c.measurePaths(elapsed, &local, peers)
 	c.updateReferences(elapsed, peers)
 	cause := c.findCause(&lasting)
@@ -131,7 +152,7 @@ func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []
 		if peer.RoundTrip > 0 {
 			roundTrips = append(roundTrips, peer.RoundTrip)
 			lastingRoundTrip := max(peer.MinRoundTrip, peer.RoundTrip/jitterDivisor)
-			lastingRoundTrips = append(lastingRoundTrips, lastingRoundTrip-min(peer.BaseRoundTrip, maxDistance))
+			lastingRoundTrips = append(lastingRoundTrips, lastingRoundTrip-peer.distance)
 		}
 	}
 	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
@@ -150,14 +171,14 @@ func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []
 func (c *Classifier) hasFailed(local *Report, peer *Observation) bool {
 	usualDelay := failureRatio * c.responseTime
 	// The peer is giving up its leaderships, but an election is faster than its transfers.
-	isTransferSlow := peer.RoundTrip >= max(failureDelay/handoverRoundTrips, usualDelay) ||
+	isTransferSlow := peer.RoundTrip-peer.distance >= max(failureDelay/handoverRoundTrips, usualDelay) ||
 		peer.Report.PacketLossPercent > 0
 	if peer.Report.Cause == CauseNetwork && isTransferSlow {
 		return true
 	}
 	allowedDelay := failureDelay
 	// A starved node pauses now and then, and so would its successor. That explains no lasting delay.
-	isPauseCommon := local.IsStarved && peer.Report.IsStarved && peer.MinRoundTrip < failureDelay
+	isPauseCommon := local.IsStarved && peer.Report.IsStarved && peer.MinRoundTrip-peer.distance < failureDelay
 	if isPauseCommon || (local.IsRefusing && peer.Report.IsRefusing) {
 		allowedDelay = overloadDelay
 	}

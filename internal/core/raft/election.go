@@ -105,7 +105,7 @@ func (r *Raft) computeCampaignDelay() time.Duration {
 	if status := r.host.LocalStatus(); status.Health != 0 || status.LacksHistory {
 		rank += len(voters)
 	}
-	return time.Duration(rank)*r.options.CampaignInterval/2 + r.randomize(r.options.CampaignInterval/50)
+	return time.Duration(rank)*r.computeCampaignInterval()/2 + r.randomize(r.options.CampaignInterval/50)
 }
 
 // flushElection sends a vote that has become durable, and runs the campaign timer while there is no leader.
@@ -134,8 +134,8 @@ func (r *Raft) flushElection() {
 // startGracePeriod keeps this replica from disturbing the candidate that it supports, whose election waits for writes.
 func (r *Raft) startGracePeriod() {
 	durableTime := r.now + r.computeQuorumWriteDelay()
-	r.election.graceUntil = durableTime + r.options.ElectionTimeout
-	r.election.deadline = durableTime + r.randomize(r.options.ElectionTimeout)
+	r.election.graceUntil = durableTime + r.computeElectionTimeout()
+	r.election.deadline = durableTime + r.randomize(r.computeElectionTimeout())
 }
 
 func (r *Raft) tickElection() {
@@ -147,7 +147,7 @@ func (r *Raft) tickElection() {
 	if !r.isExpired(e.deadline, r.spreadQueueDelay(queueDelay), &e.extendedDeadline) {
 		return
 	}
-	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
+	e.deadline = r.now + r.randomize(r.computeCampaignInterval())
 	if r.role == RoleCandidate && r.now-2*queueDelay-r.computeQuorumWriteDelay() < e.expiry && !r.hasLost() {
 		r.requestBallots(MessageVote, r.term, FlagRepeated)
 		return
@@ -160,7 +160,7 @@ func (r *Raft) tickElection() {
 	}
 	e.preVoteCount++
 	if e.preVoteCount > fastPreVoteCount {
-		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+		e.deadline = r.now + r.randomize(r.computeElectionTimeout())
 	}
 	// Grants of earlier rounds stay valid, so that a round trip may exceed CampaignInterval.
 	if r.role != RolePreCandidate {
@@ -198,8 +198,8 @@ func (r *Raft) flushCandidate() {
 	if e.expiry != never {
 		return
 	}
-	e.expiry = r.now + r.randomize(r.options.ElectionTimeout<<min(e.electionCount, maxElectionBackoff))
-	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
+	e.expiry = r.now + r.randomize(r.computeElectionTimeout()<<min(e.electionCount, maxElectionBackoff))
+	e.deadline = r.now + r.randomize(r.computeCampaignInterval())
 	e.electionCount++
 	r.requestBallots(MessageVote, r.term, 0)
 }
@@ -238,7 +238,7 @@ func (r *Raft) handlePreVote(m *Message) {
 	}
 	if r.role != RoleLeader {
 		r.VerifyLeader(r.now)
-		r.following.preVoteExpiry = r.now + 2*r.options.ElectionTimeout
+		r.following.preVoteExpiry = r.now + 2*r.computeElectionTimeout()
 	} else if p := r.findFollower(m.From); p != nil {
 		p.probeDue = true
 	}
@@ -273,7 +273,7 @@ func (r *Raft) expectsBetterCandidate(candidate ids.ReplicaID) bool {
 // would keep the other voters from answering the rival.
 func (r *Raft) yieldTo(rival *Message) {
 	e := &r.election
-	interval := r.options.CampaignInterval
+	interval := r.computeCampaignInterval()
 	switch {
 	case r.isResponsive(rival.From) && !r.log.lastPosition().Reaches(rival.position()) &&
 		e.preVoteCount < fastPreVoteCount:
@@ -352,6 +352,6 @@ func (r *Raft) handleVoteResponse(m *Message) {
 	case r.hasWon():
 		r.becomeLeader()
 	case r.hasLost():
-		r.role, e.deadline = RoleFollower, r.now+r.randomize(r.options.CampaignInterval)
+		r.role, e.deadline = RoleFollower, r.now+r.randomize(r.computeCampaignInterval())
 	}
 }

@@ -86,7 +86,7 @@ func (r *Raft) tickLeaderQuery() {
 	}
 	switch queueDelay := r.computeQueueDelay(f.leader); {
 	case !r.isExpired(f.queryDeadline, queueDelay, &f.extendedDeadline):
-	case r.now-2*queueDelay >= f.queryExpiry && f.isQuerySent:
+	case r.now-2*r.computeResponseDelay(f.leader) >= f.queryExpiry && f.isQuerySent:
 		f.leader = 0
 		f.queryDeadline = never
 	default:

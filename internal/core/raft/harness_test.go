@@ -269,6 +269,8 @@ func (r *testReplica) QueueDelay(ids.NodeID) time.Duration { return r.cluster.qu
 
 func (r *testReplica) FsyncDelay(node ids.NodeID) time.Duration { return r.cluster.fsyncDelays[node] }
 
+func (r *testReplica) GetDistance(ids.NodeID) time.Duration { return 0 }
+
 func (r *testReplica) IsStalled(node ids.NodeID) bool { return r.FsyncDelay(node) >= time.Second }
 
 func (r *testReplica) IsDiskFull(node ids.NodeID) bool { return node == r.cluster.fullDiskNode }

@@ -169,7 +169,9 @@ func (r *Raft) TransferLeadership(now time.Duration, target ids.ReplicaID) error
 }
 
 func (r *Raft) resetTransferDeadline() {
-	r.leading.transferDeadline = r.now + r.options.TransferTimeout + r.computeQuorumWriteDelay()
+	// The last commit may need a probe first.
+	const phaseRoundTrips = 2
+	r.leading.transferDeadline = r.now + r.options.TransferTimeout + r.computeQuorumWriteDelay() + phaseRoundTrips*r.ComputeDistance()
 }
 
 // Transferee returns the target of the running leadership transfer, or 0.
@@ -309,7 +311,7 @@ func (r *Raft) tickLeader() {
 	}
 	for i := range l.followers {
 		p := &l.followers[i]
-		if r.now >= p.probeDeadline && r.isExpired(p.probeDeadline, r.computeQueueDelay(p.id), &p.extendedDeadline) {
+		if r.now >= p.probeDeadline && r.isExpired(p.probeDeadline, r.computeResponseDelay(p.id), &p.extendedDeadline) {
 			r.handleProbeTimeout(p)
 		} else if r.now >= p.noticeDeadline && r.needsCommitNotice(p) {
 			p.sentCommit = r.commit

@@ -104,7 +104,7 @@ func (r *Raft) scheduleCommitNotice(p *progress) {
 func (r *Raft) handleProbeTimeout(p *progress) {
 	if p.silentSince == never {
 		p.silentSince = r.now
-	} else if r.now-p.silentSince >= r.options.ResponseTimeout+r.computeQueueDelay(p.id) && !p.unresponsive {
+	} else if r.now-p.silentSince >= r.options.ResponseTimeout+r.computeResponseDelay(p.id) && !p.unresponsive {
 		p.unresponsive = true
 		p.restartProbing()
 	}

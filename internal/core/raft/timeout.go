@@ -2,7 +2,8 @@ package raft
 
 // This file extends the timeouts that wait for another replica by the time that messages spend in queues. Without
 // that, an overloaded node gets every request several times, and its answers arrive after their elections have ended.
-// The timeouts that wait for a vote or a commit are also extended by the time that its write takes.
+// The timeouts that wait for a vote or a commit are also extended by the time that its write takes, and all of them
+// by the round trips that they cover.
 
 import (
 	"math"
@@ -26,6 +27,31 @@ func (r *Raft) isExpired(deadline, queueDelay time.Duration, extendedDeadline *t
 // computeQueueDelay returns the queueing of a round trip to the replica id.
 func (r *Raft) computeQueueDelay(id ids.ReplicaID) time.Duration {
 	return max(r.host.QueueDelay(r.id.Node()), r.host.QueueDelay(id.Node()))
+}
+
+// computeResponseDelay returns the whole of a round trip to the replica id.
+func (r *Raft) computeResponseDelay(id ids.ReplicaID) time.Duration {
+	return r.computeQueueDelay(id) + r.host.GetDistance(id.Node())
+}
+
+// ComputeDistance returns the round trip to the farthest responsive voter, which may be a rival or a successor.
+func (r *Raft) ComputeDistance() (distance time.Duration) {
+	for _, id := range r.configuration().Voters {
+		if r.isResponsive(id) {
+			distance = max(distance, r.host.GetDistance(id.Node()))
+		}
+	}
+	return distance
+}
+
+// computeCampaignInterval outlasts the round trip between the grant of a pre-vote and the request for the vote.
+func (r *Raft) computeCampaignInterval() time.Duration {
+	return r.options.CampaignInterval + 3*r.ComputeDistance()/2
+}
+
+// computeElectionTimeout outlasts the round trip between a vote and the first message of its winner.
+func (r *Raft) computeElectionTimeout() time.Duration {
+	return r.options.ElectionTimeout + 3*r.ComputeDistance()/2
 }
 
 // computeQuorumQueueDelay returns the queueing of a round trip to the fastest available quorum, or 0 without one.

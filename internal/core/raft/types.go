@@ -175,6 +175,8 @@ type Host interface {
 	IsDiskFull(node ids.NodeID) bool
 	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
 	QueueDelay(node ids.NodeID) time.Duration
+	// GetDistance returns the round trip to node without any queue, or 0 if it is unknown or node is the local one.
+	GetDistance(node ids.NodeID) time.Duration
 	// FsyncDelay returns the recent duration of an fsync on node, or 0 if it is unknown.
 	FsyncDelay(node ids.NodeID) time.Duration
 }
@@ -189,7 +191,7 @@ var (
 	ErrInvalidTransferee    = errors.New("raft: transferee is not a reachable, replicating voter")
 )
 
-// Options holds the timeouts and limits. A zero field takes the default given in its comment.
+// Options holds the timeouts, which timeout.go extends, and the limits. A zero field takes the default given in its comment.
 type Options struct {
 	// CampaignInterval is the minimum time between pre-votes; the maximum is twice that. Default 50ms.
 	CampaignInterval time.Duration

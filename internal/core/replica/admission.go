@@ -101,7 +101,7 @@ func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.
 		return request.arrivalTime + timeout/2
 	}
 	if cause == CauseHandover {
-		return request.arrivalTime + min(maxHandoverWait, timeout/2)
+		return request.arrivalTime + min(maxHandoverWait+r.computeHandoverDelay(), timeout/2)
 	}
 	return request.arrivalTime + min(r.limits.MaxAdmissionWait, timeout/4)
 }

@@ -136,7 +136,7 @@ func (r *Replica) checkProposalDeadlines(now time.Duration) {
 	}
 	// A former leader waits briefly: after a transfer, its proposals commit under its successor.
 	if r.proposals.pending.get(0).term != r.leadership.leaderTerm &&
-		r.isDue(now, r.leadership.stepDownTime+handoverTimeout) {
+		r.isDue(now, r.leadership.handoverDeadline) {
 		r.expireProposals(NoDeadline)
 	} else if r.isDue(now, r.proposals.scanTime) {
 		r.expireProposals(now)

@@ -63,6 +63,8 @@ func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
 	return h.host.GetHealth(node).QueueDelay
 }
 
+func (h *coreHost) GetDistance(node ids.NodeID) time.Duration { return h.host.GetDistance(node) }
+
 func (h *coreHost) FsyncDelay(node ids.NodeID) time.Duration {
 	return (*Replica)(h).getFsyncDelay(node)
 }

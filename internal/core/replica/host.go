@@ -28,6 +28,8 @@ type Host interface {
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
 	GetHealth(node ids.NodeID) health.Report
+	// GetDistance is that of raft.Host.
+	GetDistance(node ids.NodeID) time.Duration
 
 	// Send delivers message to message.To, or loses it and later causes OnLinkReset on both ends.
 	Send(message *raft.Message)

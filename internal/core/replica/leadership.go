@@ -16,6 +16,8 @@ const (
 	// handoverTimeout is how long a former leader waits for the fate of its proposals, and for how long it
 	// names its transferee as the leader.
 	handoverTimeout = 100 * time.Millisecond
+	// handoverRoundTrips is what a transfer takes: the last commit, the request, the vote and the successor's first commit.
+	handoverRoundTrips = 4
 	// speedCheckInterval spaces a busy leader's checks of its own speed.
 	speedCheckInterval = 50 * time.Millisecond
 	// slowBacklogPercent is the part of its backlog limit past which a leader looks for a successor.
@@ -32,7 +34,8 @@ type leadershipState struct {
 	// leader and term are the values at the last Flush. leaderTerm is the term if this replica led, else zero.
 	leader           ids.ReplicaID
 	term, leaderTerm uint64
-	stepDownTime     time.Duration
+	// handoverDeadline is when the last step-down's handoverTimeout ends.
+	handoverDeadline time.Duration
 	// transferTerm is the term in which this replica was asked to take over.
 	transferTerm uint64
 	transferee   ids.ReplicaID
@@ -58,7 +61,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 	}
 	if term != l.leaderTerm {
 		if l.leaderTerm != 0 {
-			l.stepDownTime = now
+			l.handoverDeadline = now + handoverTimeout + r.computeHandoverDelay()
 		}
 		if term != 0 {
 			l.transferee = 0
@@ -84,10 +87,15 @@ func (r *Replica) observeLeadership(now time.Duration) {
 // yet announced itself.
 func (r *Replica) getLeaderHint(now time.Duration) ids.ReplicaID {
 	l := &r.leadership
-	if leader := r.core.Leader(); leader != 0 || (l.leaderTerm == 0 && now >= l.stepDownTime+handoverTimeout) {
+	if leader := r.core.Leader(); leader != 0 || (l.leaderTerm == 0 && now >= l.handoverDeadline) {
 		return leader
 	}
 	return l.transferee
+}
+
+// computeHandoverDelay returns the time that a transfer spends in the network.
+func (r *Replica) computeHandoverDelay() time.Duration {
+	return handoverRoundTrips * r.core.ComputeDistance()
 }
 
 // isTakingOver reports whether the replica campaigns at its leader's request. That leader already redirects clients

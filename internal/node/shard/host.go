@@ -84,6 +84,11 @@ func (h *HostedReplica) SearchTrim(search sequencer.TrimSearch) {
 
 func (h *HostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }
 
+// GetDistance implements replica.Host.
+func (h *HostedReplica) GetDistance(node ids.NodeID) time.Duration {
+	return h.shard.set.services.GetPeerStatus(node).Distance
+}
+
 func (h *HostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
 
 func (h *HostedReplica) IsCongested(node ids.NodeID, isCatchUp bool) bool {

@@ -30,6 +30,8 @@ type PeerStatus struct {
 	Cause Cause
 	// BootEpoch identifies the peer's process.
 	BootEpoch uint64
+	// Distance is the lowest round trip to the peer, or 0 before the first.
+	Distance time.Duration
 }
 
 // IsSuspected reports whether the peer is believed to be unusable.
@@ -95,6 +97,7 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 	if sample.RoundTrip > 0 {
 		p.observation.BaseRoundTrip = min(cmp.Or(p.observation.BaseRoundTrip, sample.RoundTrip), sample.RoundTrip)
 	}
+	p.status.Distance = p.observation.BaseRoundTrip
 	p.probeEcho.observe(sample.ProbeEcho, now)
 	for lane := range transport.LaneCount {
 		p.received[lane].observe(sample.Activity[lane], now)
@@ -147,7 +150,7 @@ func (d *detector) appendObservations(observations []health.Observation) []healt
 
 func (d *detector) findNetworkCause(p *peerState, local *health.Report) Cause {
 	const control, replication = transport.LaneControl, transport.LaneReplication
-	timeout := d.timing.SuspectTimeout
+	timeout := d.timing.SuspectTimeout + p.status.Distance
 	if local.IsStarved && p.observation.Report.IsStarved {
 		timeout *= 2 // This exceeds the pause that the classifier then allows.
 	}
@@ -191,7 +194,7 @@ func (d *detector) isStale(counter progressCounter, timeout time.Duration) bool 
 // must have before it is replaced. Dialing again avoids TCP's exponential retransmission delay.
 func (d *detector) findResetAge(node ids.NodeID, lane transport.Lane) (minAge time.Duration, reset bool) {
 	p := d.peers[node]
-	timeout := d.timing.SuspectTimeout
+	timeout := d.timing.SuspectTimeout + p.status.Distance
 	// The echo is evidence about one connection only while the peer's heartbeats arrive. Otherwise the
 	// peer is probably paused, and keeping the connection a little longer saves the queued messages.
 	if lane == transport.LaneControl || d.isStale(p.echoed[transport.LaneControl], timeout/2) {

@@ -42,7 +42,9 @@ type Config struct {
 	// OnChange is called when a peer becomes alive or suspected. A restart of a peer is reported by the
 	// transport, as a link reset.
 	OnChange func(peer ids.NodeID, status PeerStatus)
-	Timing   Timing
+	// GetZone, if not nil, returns the zone of a node, which may be empty.
+	GetZone func(ids.NodeID) string
+	Timing  Timing
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -126,6 +128,7 @@ func (m *Monitor) runStep(elapsed time.Duration) {
 	}
 	changed := m.detector.updateStatuses(local)
 	m.observations = m.detector.appendObservations(m.observations[:0])
+	m.findRemoteZones()
 	table := m.classifier.Classify(m.detector.runningTime-startTime, local, m.observations)
 	m.config.OnHealth(table)
 	m.publishStatuses(changed)
@@ -133,6 +136,18 @@ func (m *Monitor) runStep(elapsed time.Duration) {
 		m.sendHeartbeat(sample, table[m.config.Node])
 	}
 	m.lane = (m.lane + 1) % transport.LaneCount
+}
+
+func (m *Monitor) findRemoteZones() {
+	if m.config.GetZone == nil {
+		return
+	}
+	localZone := m.config.GetZone(m.config.Node)
+	for i := range m.observations {
+		if zone := m.config.GetZone(m.observations[i].Node); zone != localZone && localZone != "" {
+			m.observations[i].RemoteZone = zone
+		}
+	}
 }
 
 // sendHeartbeat sends to one peer on the current lane, and replaces its connection if that no longer delivers.

@@ -41,6 +41,8 @@ type Cluster interface {
 	Catalog() *catalog.State
 	NodeID() ids.NodeID
 	SelectConnection(node ids.NodeID) (*grpc.ClientConn, error)
+	// ExtendTimeout adds the time that a call to the farthest node spends in the network.
+	ExtendTimeout(timeout time.Duration) time.Duration
 }
 
 // Config holds a Forwarder's dependencies. All fields are required.

@@ -33,6 +33,8 @@ type isolatedNode struct {
 func (n *isolatedNode) Catalog() *catalog.State { return n.state }
 func (*isolatedNode) NodeID() ids.NodeID        { return selfID }
 
+func (*isolatedNode) ExtendTimeout(timeout time.Duration) time.Duration { return timeout }
+
 func (*isolatedNode) SelectConnection(ids.NodeID) (*grpc.ClientConn, error) {
 	return nil, errors.New("unreachable")
 }

@@ -192,7 +192,7 @@ func (f *Forwarder) pollLeaders() {
 }
 
 func (f *Forwarder) pollNode(target *link, logs []string) {
-	ctx, cancel := context.WithTimeout(target.lifetime, holdTimeout)
+	ctx, cancel := context.WithTimeout(target.lifetime, f.config.Cluster.ExtendTimeout(holdTimeout))
 	defer cancel()
 	response, _ := target.service.GetRoutes(ctx, &weirv1.GetRoutesRequest{Logs: logs}) // The next poll repeats it.
 	member := f.config.Cluster.Catalog().Node(target.node)

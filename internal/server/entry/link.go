@@ -101,7 +101,7 @@ func (f *Forwarder) getReadyLink(id ids.NodeID) *link {
 
 func (l *link) run() {
 	f := l.forwarder
-	connectTimer := time.AfterFunc(connectTimeout, l.cancel)
+	connectTimer := time.AfterFunc(f.config.Cluster.ExtendTimeout(connectTimeout), l.cancel)
 	_ = l.receiveResponses(connectTimer) // Every cause has the same effect on the appends.
 	connectTimer.Stop()
 	l.cancel()

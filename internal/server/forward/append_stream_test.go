@@ -100,8 +100,10 @@ func newFakeLeader(t *testing.T) *fakeLeader {
 	return l
 }
 
-func (l *fakeLeader) Catalog() *catalog.State                               { return l.catalog }
-func (*fakeLeader) NodeID() ids.NodeID                                      { return localID }
+func (l *fakeLeader) Catalog() *catalog.State                           { return l.catalog }
+func (*fakeLeader) NodeID() ids.NodeID                                  { return localID }
+func (l *fakeLeader) ExtendTimeout(timeout time.Duration) time.Duration { return timeout }
+
 func (l *fakeLeader) SelectConnection(ids.NodeID) (*grpc.ClientConn, error) { return l.connection, nil }
 
 func (l *fakeLeader) updateState(update func(*leaderState)) {

@@ -35,6 +35,8 @@ type Cluster interface {
 	Catalog() *catalog.State
 	NodeID() ids.NodeID
 	SelectConnection(node ids.NodeID) (*grpc.ClientConn, error)
+	// ExtendTimeout adds the time that a call to the farthest node spends in the network.
+	ExtendTimeout(timeout time.Duration) time.Duration
 }
 
 // Config holds a Forwarder's dependencies. All fields are required.
@@ -199,7 +201,7 @@ func (c Call[Response]) sendAttempt(
 ) (response Response, err error) {
 	client := weirv1.NewLogServiceClient(connection)
 	if c.setSendTime != nil {
-		sendTime, err := f.clocks.estimateTime(ctx, leader, client)
+		sendTime, err := f.clocks.estimateTime(ctx, leader, client, f.config.Cluster.ExtendTimeout(probeTimeout))
 		if err != nil {
 			return response, errNoLeader
 		}

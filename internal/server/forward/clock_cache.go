@@ -22,9 +22,9 @@ type clockReading struct {
 	receiveTime time.Time
 }
 
-// estimateTime returns a time that the clock of node has reached.
+// estimateTime returns a time that the clock of node has reached. A reading that takes maxDelay is used only once.
 func (c *clockCache) estimateTime(
-	ctx context.Context, node ids.NodeID, client weirv1.LogServiceClient,
+	ctx context.Context, node ids.NodeID, client weirv1.LogServiceClient, maxDelay time.Duration,
 ) (*weirv1.NodeTime, error) {
 	cached, _ := c.readings.Load(node)
 	reading, isFound := cached.(clockReading)
@@ -36,7 +36,7 @@ func (c *clockCache) estimateTime(
 		}
 		reading = clockReading{nodeTime: response.NodeTime, receiveTime: time.Now()}
 		// The delay of a reading shortens the timeout of every append that uses it.
-		if reading.receiveTime.Sub(startTime) < probeTimeout {
+		if reading.receiveTime.Sub(startTime) < maxDelay {
 			c.readings.Store(node, reading)
 		}
 	}

@@ -59,7 +59,7 @@ func (f *Forwarder) probeLeader(ctx context.Context, log *catalog.Log, excluded 
 
 // pollReplicas polls each replica by itself, so that a frozen one delays no other's answer.
 func (f *Forwarder) pollReplicas(log *catalog.Log, excluded ids.NodeID) ids.NodeID {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), f.config.Cluster.ExtendTimeout(probeTimeout))
 	defer cancel()
 	leaders := make(chan ids.NodeID, len(log.Voters)+len(log.Retiring))
 	for replica := range log.Replicas() {
