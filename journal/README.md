@@ -56,6 +56,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 - [Peer protocol and the witnessed WAL position](peer-protocol.md)
 - [Node-level liveness](liveness.md)
+- [Regions: timeouts that follow the distance](regions.md)
 - [One health classifier](health.md)
 - [Status that cannot look healthy by mistake](visibility.md)
 - [A status that is true](true-status.md)

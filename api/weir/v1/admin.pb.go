@@ -94,8 +94,10 @@ type LogSettings struct {
 	IdempotencyWindowMs uint64 `protobuf:"varint,3,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3" json:"idempotency_window_ms,omitempty"`
 	// Discards the timestamps of Kafka producers, like message.timestamp.type=LogAppendTime. It needs cluster version 4.
 	KafkaLogAppendTime bool `protobuf:"varint,10,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3" json:"kafka_log_append_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The zone whose replicas lead the log whenever one of them is healthy, or empty for any. It needs cluster version 4.
+	LeaderZone    string `protobuf:"bytes,11,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogSettings) Reset() {
@@ -154,6 +156,13 @@ func (x *LogSettings) GetKafkaLogAppendTime() bool {
 		return x.KafkaLogAppendTime
 	}
 	return false
+}
+
+func (x *LogSettings) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
 }
 
 // Log is a log's entry in the catalog.
@@ -1745,8 +1754,9 @@ type UpdateLogRequest struct {
 	KafkaConsumersStopped bool `protobuf:"varint,7,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
 	// If not empty, the log must be partition 0 of this Kafka topic, and one change sets the LogSettings of all its
 	// partitions. It needs confirm, and permits no other change.
-	KafkaTopic         string `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
-	KafkaLogAppendTime *bool  `protobuf:"varint,20,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3,oneof" json:"kafka_log_append_time,omitempty"`
+	KafkaTopic         string  `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
+	KafkaLogAppendTime *bool   `protobuf:"varint,20,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3,oneof" json:"kafka_log_append_time,omitempty"`
+	LeaderZone         *string `protobuf:"bytes,21,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1842,6 +1852,13 @@ func (x *UpdateLogRequest) GetKafkaLogAppendTime() bool {
 		return *x.KafkaLogAppendTime
 	}
 	return false
+}
+
+func (x *UpdateLogRequest) GetLeaderZone() string {
+	if x != nil && x.LeaderZone != nil {
+		return *x.LeaderZone
+	}
+	return ""
 }
 
 type UpdateLogResponse struct {
@@ -4704,13 +4721,15 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\xc0\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\xe1\x01\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
 	"\x15idempotency_window_ms\x18\x03 \x01(\x04R\x13idempotencyWindowMs\x121\n" +
 	"\x15kafka_log_append_time\x18\n" +
-	" \x01(\bR\x12kafkaLogAppendTime\"\x96\x01\n" +
+	" \x01(\bR\x12kafkaLogAppendTime\x12\x1f\n" +
+	"\vleader_zone\x18\v \x01(\tR\n" +
+	"leaderZone\"\x96\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
@@ -4863,7 +4882,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	" \x03(\x04R\x0frecoveryOffsets\x12/\n" +
 	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\x12\x1b\n" +
 	"\thas_spare\x18\f \x01(\bR\bhasSpare\x12,\n" +
-	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\"\xf5\x03\n" +
+	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\"\xab\x04\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -4874,12 +4893,15 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x17kafka_consumers_stopped\x18\a \x01(\bR\x15kafkaConsumersStopped\x12\x1f\n" +
 	"\vkafka_topic\x18\b \x01(\tR\n" +
 	"kafkaTopic\x126\n" +
-	"\x15kafka_log_append_time\x18\x14 \x01(\bH\x04R\x12kafkaLogAppendTime\x88\x01\x01B\x10\n" +
+	"\x15kafka_log_append_time\x18\x14 \x01(\bH\x04R\x12kafkaLogAppendTime\x88\x01\x01\x12$\n" +
+	"\vleader_zone\x18\x15 \x01(\tH\x05R\n" +
+	"leaderZone\x88\x01\x01B\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +
 	"\x16_idempotency_window_msB\x18\n" +
-	"\x16_kafka_log_append_time\"\x13\n" +
+	"\x16_kafka_log_append_timeB\x0e\n" +
+	"\f_leader_zone\"\x13\n" +
 	"\x11UpdateLogResponse\"\\\n" +
 	"\x12MoveReplicaRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1b\n" +

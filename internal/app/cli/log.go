@@ -34,6 +34,7 @@ type logFlags struct {
 	retentionAge      time.Duration
 	idempotencyWindow time.Duration
 	usesLogAppendTime bool
+	leaderZone        string
 }
 
 func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
@@ -45,6 +46,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 		"time for which the log remembers an idempotency key; 0 selects 2m")
 	flags.BoolVar(&f.usesLogAppendTime, "kafka-log-append-time", false,
 		"discard the timestamps of Kafka producers, so that consumers see the time of the append")
+	flags.StringVar(&f.leaderZone, "leader-zone", "", "zone whose replicas lead the log whenever one is healthy; empty for any")
 }
 
 func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
@@ -60,6 +62,7 @@ func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
 		RetentionMs:         roundUpToMilliseconds(f.retentionAge),
 		IdempotencyWindowMs: roundUpToMilliseconds(f.idempotencyWindow),
 		KafkaLogAppendTime:  f.usesLogAppendTime,
+		LeaderZone:          f.leaderZone,
 	}, nil
 }
 
@@ -153,7 +156,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	areConsumersStopped := command.Flags().Bool("kafka-consumers-stopped", false,
 		"after a forced recovery, serve Kafka consumers without leader epochs again; stop all of them first")
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window",
-		"kafka-log-append-time", "kafka-consumers-stopped")
+		"leader-zone", "kafka-log-append-time", "kafka-consumers-stopped")
 	isConfirmed := command.Flags().Bool("yes", false,
 		"confirm a change that removes records at once, or all redundancy")
 	shouldWait := addWaitFlag(command)
@@ -169,6 +172,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			RetentionBytes:      getIfChanged(command, "retention-bytes", settings.RetentionBytes),
 			RetentionMs:         getIfChanged(command, "retention-age", settings.RetentionMs),
 			IdempotencyWindowMs: getIfChanged(command, "idempotency-window", settings.IdempotencyWindowMs),
+			LeaderZone:          getIfChanged(command, "leader-zone", settings.LeaderZone),
 
 			KafkaLogAppendTime:    getIfChanged(command, "kafka-log-append-time", settings.KafkaLogAppendTime),
 			KafkaConsumersStopped: *areConsumersStopped,

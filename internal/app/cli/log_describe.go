@@ -40,6 +40,9 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	if windowMilliseconds := log.Settings.GetIdempotencyWindowMs(); windowMilliseconds != 0 {
 		text.addRow("idempotency window:", time.Duration(windowMilliseconds)*time.Millisecond)
 	}
+	if zone := log.Settings.GetLeaderZone(); zone != "" {
+		text.addRow("leader zone:", zone)
+	}
 	if log.Settings.GetKafkaLogAppendTime() {
 		text.addRow("Kafka timestamps:", "LogAppendTime")
 	}

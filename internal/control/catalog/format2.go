@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 	"time"
+	"unique"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -165,6 +166,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
 		UsesLogAppendTime:      l.Settings.UsesLogAppendTime,
+		LeaderZone:             l.Settings.LeaderZone,
 	}
 	if !slices.Equal(l.Voters, l.InitialVoters) {
 		message.Voters = appendReplicaIDs(message.Voters, l.Voters)
@@ -200,6 +202,7 @@ func parseLog(message *catalogv1.Log) Log {
 			RetentionAge:      time.Duration(message.RetentionAgeNanos),
 			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
 			UsesLogAppendTime: message.UsesLogAppendTime,
+			LeaderZone:        unique.Make(message.LeaderZone).Value(),
 		},
 	}
 	log.SettingsVersion, log.SettingsHistoryID = message.SettingsVersion, message.SettingsHistoryId

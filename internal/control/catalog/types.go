@@ -101,6 +101,13 @@ type Settings struct {
 	IdempotencyWindow time.Duration
 	// UsesLogAppendTime discards the timestamps of Kafka producers. It needs ids.ClusterVersion4.
 	UsesLogAppendTime bool
+	// LeaderZone, unless empty, is the Node.CanonicalZone in which the log's leader should be. It needs ids.ClusterVersion4.
+	LeaderZone string
+}
+
+// PrefersLeaderOn reports whether node, which may be nil, satisfies LeaderZone.
+func (s Settings) PrefersLeaderOn(node *Node) bool {
+	return s.LeaderZone == "" || (node != nil && s.LeaderZone == node.CanonicalZone())
 }
 
 // Log describes one log.

@@ -119,5 +119,6 @@ func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
 		RetentionMs:         uint64(settings.RetentionAge.Milliseconds()),
 		IdempotencyWindowMs: uint64(settings.IdempotencyWindow.Milliseconds()),
 		KafkaLogAppendTime:  settings.UsesLogAppendTime,
+		LeaderZone:          settings.LeaderZone,
 	}
 }

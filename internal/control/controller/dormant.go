@@ -97,7 +97,7 @@ func (c *Controller) maybeMakeDormant(log *logHistory) {
 func (c *Controller) canBeDormant(log *logHistory) bool {
 	report := log.report
 	// The catalog's replica count follows the number of nodes.
-	if report == nil || !log.load.isIdle() || log.ID == ids.CatalogLog {
+	if report == nil || !log.load.isIdle() || log.ID == ids.CatalogLog || c.isLeaderInOtherZone(log) {
 		return false
 	}
 	hasProblem := log.damagedNode != 0 || len(log.claims) > 1 ||

@@ -69,9 +69,20 @@ func (r *round) planLeaders() {
 			r.planUnanimousElection(log)
 		case !log.Moving && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
+		case r.isLeaderInOtherZone(log) && r.canBalanceLeader(log):
+			if r.transferLeader(log, func(node *nodeHistory) bool { return node.isStable && log.Settings.PrefersLeaderOn(node.Node) }) {
+				log.leaderBackoff.recordChange(r.now)
+			}
 		}
 	}
 	r.planLeaderBalance(totalRate)
+}
+
+// isLeaderInOtherZone reports whether log has a voter in its leader zone, but its leader elsewhere.
+func (c *Controller) isLeaderInOtherZone(log *logHistory) bool {
+	return !log.Settings.PrefersLeaderOn(c.getNode(log.leader).Node) && slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool {
+		return log.Settings.PrefersLeaderOn(c.getNode(voter.Node()).Node)
+	})
 }
 
 // planUnanimousElection transfers the leadership of a log with a suspect replica. If every voter takes part,
@@ -237,9 +248,10 @@ func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
 	leader := r.getNode(log.leader)
 	candidate := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}
 	count := 0
+	isInLeaderZone := log.Settings.PrefersLeaderOn(leader.Node)
 	for _, voter := range log.report.CurrentVoters {
 		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount &&
-			!r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+			!r.mayPauseAgain(log, ids.ReplicaID(voter)) && (!isInLeaderZone || log.Settings.PrefersLeaderOn(node.Node)) {
 			candidate.options[count] = node
 			count++
 		}

@@ -107,7 +107,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 	}
 
 	// An existing leader probes a restarted replica well within the election timeout.
-	r.election.deadline = now + r.randomize(r.options.ElectionTimeout)
+	r.election.deadline = now + r.randomize(r.computeElectionTimeout())
 	if voters := r.configuration().Voters; len(voters) > 0 && voters[0] == r.id && (r.term == 0 || len(voters) == 1) {
 		r.election.deadline = now
 	}
@@ -233,7 +233,7 @@ func (r *Raft) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 // becomeFollower ends any leadership or candidacy, and enters term if it is higher.
 func (r *Raft) becomeFollower(term uint64) {
 	if r.role == RoleLeader {
-		r.election.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+		r.election.deadline = r.now + r.randomize(r.computeElectionTimeout())
 		if term == r.term+1 && r.leading.transferee != 0 && r.leading.timeoutNowSent {
 			r.startGracePeriod()
 		}

@@ -163,6 +163,9 @@ func placeLogs(
 	if err := state.RequireClusterVersion("kafka_log_append_time", ids.ClusterVersion4); err != nil && settings.UsesLogAppendTime {
 		return nil, err
 	}
+	if err := checkLeaderZone(state, settings); err != nil {
+		return nil, err
+	}
 	isStaying := func(id ids.NodeID) bool { return !state.Node(id).IsLeaving() }
 	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && reachable[id] }
 	isEligible := isPreferred
@@ -180,6 +183,10 @@ func placeLogs(
 		if leader := slices.IndexFunc(nodes, isPreferred); leader > 0 {
 			nodes[0], nodes[leader] = nodes[leader], nodes[0]
 		}
+		isInLeaderZone := func(id ids.NodeID) bool { return isPreferred(id) && settings.PrefersLeaderOn(state.Node(id)) }
+		if leader := slices.IndexFunc(nodes, isInLeaderZone); leader > 0 {
+			nodes[0], nodes[leader] = nodes[leader], nodes[0]
+		}
 		logs[i] = catalog.NewLog(state.NextLogID+ids.LogID(i), name, nodes)
 		logs[i].Settings = settings
 		if state.ClusterVersion() >= ids.ClusterVersion4 {
@@ -188,6 +195,18 @@ func placeLogs(
 		destinations = append(destinations, nodes...)
 	}
 	return logs, state.CheckCapacity(len(logs), destinations)
+}
+
+// checkLeaderZone refuses a zone that no node is in, which is probably misspelled.
+func checkLeaderZone(state *catalog.State, settings catalog.Settings) error {
+	if settings.LeaderZone == "" {
+		return nil
+	}
+	if !slices.ContainsFunc(state.NodeIDs(), func(id ids.NodeID) bool { return settings.PrefersLeaderOn(state.Node(id)) }) {
+		return fmt.Errorf("%w: leader_zone=%q is the zone of no node; 'weir node list' shows the zones",
+			catalog.ErrInvalidArgument, settings.LeaderZone)
+	}
+	return state.RequireClusterVersion("leader_zone", ids.ClusterVersion4)
 }
 
 func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
@@ -202,6 +221,8 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 		RetentionAge:      time.Duration(settings.GetRetentionMs()) * time.Millisecond,
 		IdempotencyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
 		UsesLogAppendTime: settings.GetKafkaLogAppendTime(),
+		// A decoded string aliases the whole request, which the catalog must not retain.
+		LeaderZone: strings.Clone(strings.ToLower(settings.GetLeaderZone())),
 	}, nil
 }
 
@@ -213,6 +234,7 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 		RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
 		IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
 		KafkaLogAppendTime:  *cmp.Or(request.KafkaLogAppendTime, &current.KafkaLogAppendTime),
+		LeaderZone:          *cmp.Or(request.LeaderZone, &current.LeaderZone),
 	})
 }
 
@@ -231,7 +253,7 @@ func collectNamedLimits(request *weirv1.UpdateLogRequest) (named sequencer.Limit
 
 // namesSettings reports whether request sets a field of catalog.Settings.
 func namesSettings(request *weirv1.UpdateLogRequest) bool {
-	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil
+	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil || request.LeaderZone != nil
 }
 
 // changeSettings gives log, which is to be committed on state, the settings that request names.
@@ -241,6 +263,9 @@ func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.Upda
 	}
 	former := log.Settings
 	log.Settings, err = mergeSettings(former, request)
+	if err == nil && request.LeaderZone != nil {
+		err = checkLeaderZone(state, log.Settings)
+	}
 	switch version := state.ClusterVersion(); {
 	case err != nil:
 		return err
@@ -429,6 +454,7 @@ func describeSettings(settings catalog.Settings, inherited sequencer.LimitSet, r
 	}
 	described := convertLimits(limits)
 	described.KafkaLogAppendTime = settings.UsesLogAppendTime
+	described.LeaderZone = settings.LeaderZone
 	return described
 }
 

@@ -37,13 +37,15 @@ func TestLogsResumeAfterTheLossOfARegion(t *testing.T) {
 			t.Run(fmt.Sprintf("roundTrip=%v %+v", roundTrip, shape), func(t *testing.T) {
 				t.Parallel()
 				virtual.Run(t, describeRegions(shape.nodeCount, roundTrip), func(t *testing.T, c *virtual.Cluster) {
-					deadline := maxResumeDelay
-					if roundTrip <= 70*time.Millisecond {
-						deadline = 2 * time.Second
+					// A new leader refuses a keyed append that is older than the shortest window, so only the default
+					// timeout is tested with keys.
+					deadline, hasKeys := maxResumeDelay, roundTrip <= 70*time.Millisecond
+					if hasKeys {
+						deadline = weirv1.DefaultAppendTimeout
 					}
 					waitForResult := c.StartLoadFrom(c.NewClient(virtual.ClientHost, client.WithAppendTimeout(deadline)), loadgen.Config{
 						Logs: 30, Replicas: shape.replicaCount, Rate: 150, Duration: 8 * time.Second, Deadline: deadline,
-						RecordBytes: 100, IdempotencyKeys: true, Verify: true,
+						RecordBytes: 100, IdempotencyKeys: hasKeys, Verify: true,
 					})
 					time.Sleep(3 * time.Second)
 					for _, node := range listZoneNodes(c, "b") {
@@ -86,5 +88,50 @@ func TestUnequallyDistantRegionsAreHealthyAndForwardCalls(t *testing.T) {
 				assert.NoError(t, err, "node=%s leader=%s", node.Name, leader.Name)
 			}
 		}
+	})
+}
+
+func TestLeadersStayInTheirZoneWhileItIsHealthy(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 150 * time.Millisecond
+	virtual.Run(t, describeRegions(6, roundTrip), func(t *testing.T, c *virtual.Cluster) {
+		load := loadgen.Config{
+			Logs: 10, Replicas: 5, Rate: 100, Duration: 10 * time.Second, RecordBytes: 100, IdempotencyKeys: true, Verify: true,
+			LogSettings: &weirv1.LogSettings{LeaderZone: "A"},
+		}
+		requireLocalLeaders := func() {
+			c.StartLoad(load)() // The leaders spread within their zone under this load.
+			result := c.StartLoad(load)()
+			require.Equal(t, result.Offered, result.Acknowledged, result.FirstError)
+			require.Less(t, result.P99Ms, 1.3*float64(roundTrip.Milliseconds())+10)
+		}
+		waitForLeaders := func(zone string, logCount int) {
+			c.WaitUntil("the leaders are in zone "+zone, func(context.Context) error {
+				for index := range logCount {
+					if leader := c.FindLeader(load.FormatLogName(index)); leader.Settings.Zone != zone {
+						return fmt.Errorf("node=%s leads log %d", leader.Name, index)
+					}
+				}
+				return nil
+			})
+		}
+		requireLocalLeaders()
+
+		for _, node := range listZoneNodes(c, "a") {
+			node.Kill()
+		}
+		time.Sleep(maxResumeDelay)
+		for _, node := range listZoneNodes(c, "a") {
+			node.Start()
+		}
+		c.WaitUntilHealthy()
+		waitForLeaders("a", load.Logs)
+		requireLocalLeaders()
+
+		_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: load.FormatLogName(0), LeaderZone: new("d")})
+		require.ErrorContains(t, err, `leader_zone="d" is the zone of no node`)
+		_, err = c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: load.FormatLogName(0), LeaderZone: new("c")})
+		require.NoError(t, err)
+		waitForLeaders("c", 1)
 	})
 }

@@ -497,6 +497,8 @@ type Log struct {
 	// Set from cluster version 4 on.
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
 	// Set from cluster version 4 on.
+	LeaderZone string `protobuf:"bytes,31,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// Set from cluster version 4 on.
 	FirstOffset uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	// Set from cluster version 4 on, during a loan.
 	HomeVoters    []uint64 `protobuf:"varint,21,rep,packed,name=home_voters,json=homeVoters,proto3" json:"home_voters,omitempty"`
@@ -666,6 +668,13 @@ func (x *Log) GetUsesLogAppendTime() bool {
 		return x.UsesLogAppendTime
 	}
 	return false
+}
+
+func (x *Log) GetLeaderZone() string {
+	if x != nil {
+		return x.LeaderZone
+	}
+	return ""
 }
 
 func (x *Log) GetFirstOffset() uint64 {
@@ -1154,7 +1163,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xc0\x06\n" +
+	" \x01(\tR\fkafkaAddress\"\xe1\x06\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1178,7 +1187,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"shrinkTerm\x12.\n" +
 	"\x13settings_history_id\x18\x11 \x01(\x04R\x11settingsHistoryId\x12)\n" +
 	"\x10inherited_limits\x18\x12 \x01(\rR\x0finheritedLimits\x12/\n" +
-	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12!\n" +
+	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12\x1f\n" +
+	"\vleader_zone\x18\x1f \x01(\tR\n" +
+	"leaderZone\x12!\n" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vhome_voters\x18\x15 \x03(\x04R\n" +
 	"homeVoters\x12%\n" +
