@@ -37,8 +37,8 @@ func (r *Raft) computeResponseDelay(id ids.ReplicaID) time.Duration {
 // ComputeDistance returns the round trip to the farthest responsive voter, which may be a rival or a successor.
 func (r *Raft) ComputeDistance() (distance time.Duration) {
 	for _, id := range r.configuration().Voters {
-		if r.isResponsive(id) {
-			distance = max(distance, r.host.GetDistance(id.Node()))
+		if roundTrip := r.host.GetDistance(id.Node()); roundTrip > distance && r.isResponsive(id) {
+			distance = roundTrip
 		}
 	}
 	return distance
