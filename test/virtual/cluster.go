@@ -43,7 +43,7 @@ type Options struct {
 	// GetZoneRoundTrip, if not nil, returns the distance between two zones. Network.Heal removes it. ClientHost and
 	// OperatorHost are in the first zone.
 	GetZoneRoundTrip func(zone, otherZone string) time.Duration
-	Seed  uint64
+	Seed             uint64
 	// IsSecure enables TLS and tokens. The clients that the cluster creates then have the first admin token.
 	IsSecure bool
 	// GetVersionLimit, if not nil, is that of cluster.Config for every node. Its result must never decrease.
