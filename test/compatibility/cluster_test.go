@@ -16,7 +16,6 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
-	"github.com/saltmarsh/weir/test/machine"
 )
 
 const (
@@ -28,9 +27,8 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) {
-	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
-}
+// TestMain takes no lock of package machine, because these tests run one nearly idle cluster at a time for minutes.
+func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
 
 // testCluster is a running cluster and a client of it.
 type testCluster struct {
