@@ -55,7 +55,7 @@ func (c *Client) callLeader(
 				continue
 			}
 			failure = classifyCallError(selected.session.node.address, err)
-			if !isPermanent(failure) && failure.Code != weirv1.ErrorCode_ERROR_CODE_BUSY {
+			if !isPermanent(failure) && failure.Code != weirv1.ErrorCode_ERROR_CODE_BUSY && !failure.AreRecordsUnreadable() {
 				logRoute.recordFailure(selected.session, failure.LeaderAddress, failureCount)
 			}
 		}

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
@@ -23,6 +25,7 @@ func (n *Node) newFetcher() *fetcher.Fetcher {
 		OpenFile:          n.openKeyFileRequest,
 		GetHostedReplica:  n.FindReplicaID,
 		GetClusterVersion: n.config.GetClusterVersion,
+		MemoryBytes:       budget.Fetches.ComputeBytes(n.config.MemoryLimit),
 		Logger:            n.config.Logger,
 	})
 }
@@ -33,9 +36,15 @@ func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement
 	isLocal := func(id ids.ReplicaID) bool { return id.Node() == n.config.NodeID }
 	for _, status := range n.ReplicaStatuses(logs...) {
 		placements[status.Log] = fetcher.Placement{
-			Replicas: slices.DeleteFunc(slices.Clone(status.Configuration.Members()), isLocal),
-			Leader:   status.Leader.Node(),
+			Replicas:      slices.DeleteFunc(slices.Clone(status.Configuration.Members()), isLocal),
+			Leader:        status.Leader.Node(),
+			DefersHistory: status.DefersHistory,
 		}
 	}
 	return placements
+}
+
+// FetchHistory is fetcher.Fetcher.FillLog.
+func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
+	return n.fetcher.FillLog(ctx, log)
 }

@@ -84,6 +84,7 @@ type Node struct {
 	// recoveryMarks maps the key of a WAL value to its RecoveryMark. Changes require lifecycleMutex.
 	recoveryMarks sync.Map
 
+	damagedFrames      chan damagedFrame
 	damagedLogs        chan ids.LogID
 	conversionRequests chan struct{}
 	trimSearches       chan trimSearch
@@ -124,6 +125,7 @@ func Open(config Config) (*Node, error) {
 		failures:           make(chan error, 1),
 		fileSystem:         config.FS,
 		disk:               iosched.New(),
+		damagedFrames:      make(chan damagedFrame, repairQueueLength),
 		damagedLogs:        make(chan ids.LogID, repairQueueLength),
 		conversionRequests: make(chan struct{}, 1),
 		trimSearches:       make(chan trimSearch, trimQueueLength),
@@ -192,16 +194,17 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	}
 	n.loadPositionBase(recovered)
 	n.engine, err = engine.New(engine.Options{
-		FS:           n.fileSystem,
-		Directory:    storeDirectory,
-		WAL:          n.wal,
-		Scheduler:    n.disk,
-		ThreadCount:  n.config.ThreadCount,
-		MaxOpenFiles: n.config.MaxStoreFiles,
-		BufferBytes:  memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
-		OnFailure:    n.reportFailure,
-		OnDamage:     n.reportDamage,
-		Logger:       n.config.Logger,
+		FS:             n.fileSystem,
+		Directory:      storeDirectory,
+		WAL:            n.wal,
+		Scheduler:      n.disk,
+		ThreadCount:    n.config.ThreadCount,
+		MaxOpenFiles:   n.config.MaxStoreFiles,
+		BufferBytes:    memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
+		OnFailure:      n.reportFailure,
+		OnDamage:       n.reportDamage,
+		OnMissingRange: func(log ids.LogID) { n.fetcher.RequestFill(log) },
+		Logger:         n.config.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())
@@ -240,7 +243,6 @@ func (n *Node) start() {
 	for log, state := range n.recovered {
 		n.MarkUnstarted(log, n.findAwaitedPosition(log, state))
 	}
-	n.Reader = n.newReader()
 	n.measureDiskSpace()
 	n.health.Store(&health.Table{}) // measureHealth reads it.
 	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
@@ -250,6 +252,7 @@ func (n *Node) start() {
 	}))
 	n.transfers = n.newTransferEndpoint()
 	n.fetcher = n.newFetcher()
+	n.Reader = n.newReader()
 	n.snapshots = snapshot.New(snapshot.Config{
 		Endpoint: n.transfers, Fetcher: n.fetcher, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer,
 		Node: n.config.NodeID, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
@@ -263,8 +266,10 @@ func (n *Node) start() {
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
+	n.background.Go(func() { n.fetcher.FillMissingRanges(n.ctx) })
 	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.convertStores)
+	n.background.Go(n.repairDamagedFrames)
 	n.background.Go(n.repairDamagedLogs)
 	n.background.Go(n.retryFailedRepairs)
 	n.background.Go(n.serveTrimSearches)

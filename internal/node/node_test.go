@@ -154,11 +154,11 @@ func TestDamagedSegmentIsRepairedAndNeverServed(t *testing.T) {
 	c.checkHashes(leader)
 	damageValue(t, c.configs[leader].Directory, createRecord(7, valueBytes).Value)
 
-	request := ReadRequest{Log: testLog, From: new(uint64(7))}
-	_, err := c.nodes[leader].Read(t.Context(), request)
-	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, extractCode(err))
+	result, err := c.nodes[leader].Read(t.Context(), ReadRequest{Log: testLog, From: new(uint64(7))})
+	require.NoError(t, err)
+	require.Equal(t, createRecord(7, valueBytes).Value, result.Records[0].Value)
 	require.Eventually(t, func() bool {
-		_, err := c.nodes[leader].Read(t.Context(), request)
+		_, err := c.nodes[leader].engine.Read(testLog, 7, 8, 1, 1)
 		return err == nil
 	}, testTimeout, 10*time.Millisecond)
 	c.checkRecords(20, valueBytes)

@@ -45,12 +45,42 @@ func (n *Node) scrubReplicas() {
 	}
 }
 
-// reportDamage schedules a repair of log if err says that its stored bytes are corrupt.
+// damagedFrame is a position at which a read has failed.
+type damagedFrame struct {
+	log   ids.LogID
+	start store.Position
+}
+
+// reportDamage schedules a repair of log if err says that its stored bytes are corrupt. The frame that err names goes first, and
+// a scrub looks for more.
 func (n *Node) reportDamage(log ids.LogID, err error) {
-	if errors.Is(err, store.ErrCorrupt) {
+	if !errors.Is(err, store.ErrCorrupt) {
+		return
+	}
+	if damage, hasPosition := errors.AsType[*store.DamagedFrameError](err); hasPosition {
 		select {
-		case n.damagedLogs <- log:
+		case n.damagedFrames <- damagedFrame{log: log, start: damage.Start}:
 		default:
+		}
+	}
+	select {
+	case n.damagedLogs <- log:
+	default:
+	}
+}
+
+// repairDamagedFrames does not wait for a scrub, whose duration grows with the log.
+func (n *Node) repairDamagedFrames() {
+	var failed damagedFrame
+	var failureTime time.Duration
+	for {
+		select {
+		case frame := <-n.damagedFrames:
+			if (frame != failed || n.now()-failureTime >= repairRetryDelay) && !n.repairAt(frame.log, frame.start) {
+				failed, failureTime = frame, n.now()
+			}
+		case <-n.ctx.Done():
+			return
 		}
 	}
 }
@@ -66,7 +96,7 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 	chunk, err := s.Engine.Export(log, from, buffer)
 	// The retries of a peer with the same damage would otherwise cause a scrub each.
 	if err != nil && !slices.ContainsFunc(s.ListDamage(log), func(damaged store.Extent) bool { return damaged.Contains(from) }) {
-		s.node.reportDamage(log, err)
+		s.node.reportDamage(log, &store.DamagedFrameError{Start: from, Cause: err})
 	}
 	return chunk, err
 }
@@ -125,24 +155,25 @@ func (n *Node) retryFailedRepairs() {
 	n.repeat(failedRepairInterval, func() {
 		roundCount++
 		for log := range n.IterateLogs {
-			if damage := n.engine.ListDamage(log); len(damage) > 0 {
-				n.retryRepair(log, damage[roundCount%len(damage)].Start)
+			if damage := n.engine.ListDamage(log); len(damage) > 0 && n.repairAt(log, damage[roundCount%len(damage)].Start) {
+				n.scrubReplica(log, iosched.Snapshot) // That damage may have hidden more.
 			}
 		}
 	})
 }
 
-func (n *Node) retryRepair(log ids.LogID, start store.Position) {
+// repairAt reports whether the frame at start is intact afterwards. A scrub logs the failures.
+func (n *Node) repairAt(log ids.LogID, start store.Position) bool {
 	sources := n.listChunkSources(n.ctx, log, nil)
 	if len(sources) == 0 {
-		return
+		return false
 	}
-	repairedBytes, err := n.engine.RetryRepair(log, start, sources...)
+	repairedBytes, err := n.engine.RepairAt(log, start, sources...)
 	n.metrics.repairedBytes.Add(float64(repairedBytes))
-	// The scrub that found the damage has logged its failure.
-	if err == nil {
-		n.scrubReplica(log, iosched.Snapshot)
+	if repairedBytes > 0 {
+		n.config.Logger.Warn("repaired damaged frames from another replica", "log", log, "offset", start.Offset, "bytes", repairedBytes)
 	}
+	return err == nil
 }
 
 func (n *Node) scrubReplica(log ids.LogID, class iosched.Class) {

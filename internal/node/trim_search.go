@@ -2,12 +2,13 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/query"
 )
 
 // trimQueueLength bounds the searches that wait for the store. A leader repeats a dropped one.
@@ -41,13 +42,8 @@ func (n *Node) serveTrimSearches() {
 }
 
 func (n *Node) searchTrim(ctx context.Context, log ids.LogID, search sequencer.TrimSearch) (sequencer.TrimSearchResult, error) {
-	last, next, err := n.engine.FindBoundary(ctx, log, func(b store.Boundary) bool { return search.MustKeep(convertBoundary(b)) })
-	n.reportDamage(log, err)
-	return sequencer.TrimSearchResult{Search: search, Last: convertBoundary(last), Next: convertBoundary(next)}, err
-}
-
-func convertBoundary(b store.Boundary) sequencer.Boundary {
-	return sequencer.Boundary{Offset: b.Offset, TotalBytes: b.TotalBytes, LogTime: time.Duration(b.LogTime)}
+	answer, err := n.ResolveQuery(ctx, log, query.Query{Kind: query.FindBoundary, Until: math.MaxUint64, Trim: search})
+	return sequencer.TrimSearchResult{Search: search, Last: answer.Last, Next: answer.Next}, err
 }
 
 // FindExpiredOffset returns the end of the records that are older than maxAge in log time, in a log that this node leads.

@@ -53,5 +53,6 @@ func (n *Node) connectShards() {
 func (n *Node) newReader() *reader.Reader {
 	return reader.New(reader.Config{
 		Replicas: n.Set, Store: n.engine, WAL: n.wal, MemoryLimit: n.config.MemoryLimit, ReportDamage: n.reportDamage,
+		RunRemoteQuery: n.fetcher.RunQuery,
 	})
 }

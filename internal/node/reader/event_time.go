@@ -8,6 +8,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/query"
 )
 
 // eventTimeSearch searches a log from its start towards its end.
@@ -45,10 +46,12 @@ func (reader *Reader) FindEventTime(ctx context.Context, log ids.LogID, eventTim
 // searchView searches the store, and then the page of unapplied entries in view.
 func (s *eventTimeSearch) searchView(ctx context.Context, view *shard.LogView) error {
 	if s.from < view.AppliedOffset {
-		err := s.reader.readDisk(ctx, defaultReadBytes, func() (err error) {
-			s.match, err = s.reader.config.Store.FindEventTime(view.Log, s.eventTime, s.from)
-			return err
+		answer, err := s.reader.ResolveQuery(ctx, view.Log, query.Query{
+			Kind: query.SeekEventTime, From: s.from, Until: view.AppliedOffset, Time: s.eventTime,
 		})
+		if len(answer.Records) > 0 {
+			s.match = &answer.Records[0]
+		}
 		if err != nil || s.match != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/query"
 )
 
 // LookupPageEntries is how many unapplied entries a key lookup takes from the shard at a time.
@@ -52,8 +53,8 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 		if err != nil {
 			return err
 		}
-		query := record.KeyQuery{Key: l.key, Until: l.beforeOffset, MaxRecords: max(l.limit-len(l.matches), 1)}
-		found, _, err := query.AppendMatches(nil, batch, entry.Result.Offset, entry.Result.Timestamp)
+		keyQuery := record.KeyQuery{Key: l.key, Until: l.beforeOffset, MaxRecords: max(l.limit-len(l.matches), 1)}
+		found, _, err := keyQuery.AppendMatches(nil, batch, entry.Result.Offset, entry.Result.Timestamp)
 		if err != nil {
 			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
 		}
@@ -67,15 +68,15 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 	if len(view.Tail) == LookupPageEntries {
 		return nil
 	}
-	return l.reader.readDisk(ctx, l.reader.lookupBytes, func() error {
-		applied, err := l.reader.config.Store.LookupKey(view.Log, l.key, min(l.beforeOffset, view.AppliedOffset),
-			l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
-		if err == nil {
-			l.addMatches(applied, view.FirstOffset)
-			l.isDone = true
-		}
-		return err
+	answer, err := l.reader.ResolveQuery(ctx, view.Log, query.Query{
+		Kind: query.LookupKey, Key: l.key, From: view.FirstOffset, Until: min(l.beforeOffset, view.AppliedOffset),
+		MaxRecords: l.limit - len(l.matches), MaxBytes: maxReadBytes - l.sizeBytes,
 	})
+	if err == nil {
+		l.addMatches(answer.Records, view.FirstOffset)
+		l.isDone = true
+	}
+	return err
 }
 
 // addMatches adds a prefix of records, which are newest first.

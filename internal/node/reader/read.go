@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -15,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/query"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
@@ -65,11 +67,14 @@ func (reader *Reader) readView(
 		if err == nil {
 			err = read(view)
 		}
-		if isOutdated := errors.Is(err, wal.ErrUnavailable) || errors.Is(err, store.ErrTrimmed); !isOutdated {
-			reader.config.ReportDamage(log, err)
+		if !isViewOutdated(err) {
 			return shard.ConvertReadError(err)
 		}
 	}
+}
+
+func isViewOutdated(err error) bool {
+	return errors.Is(err, wal.ErrUnavailable) || errors.Is(err, store.ErrTrimmed)
 }
 
 // readDisk runs read once the read budget has room for sizeBytes.
@@ -187,13 +192,13 @@ func (reader *Reader) collectRecords(
 	sizeBytes := 0
 	result.NextOffset = view.Gaps.Skip(result.NextOffset)
 	if result.NextOffset < view.AppliedOffset {
-		if err := reader.readDisk(ctx, request.MaxBytes, func() (err error) {
-			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset,
-				request.Limit, request.MaxBytes)
-			return err
-		}); err != nil {
+		answer, err := reader.ResolveQuery(ctx, view.Log, query.Query{
+			Kind: query.Read, From: result.NextOffset, Until: view.AppliedOffset, MaxRecords: request.Limit, MaxBytes: request.MaxBytes,
+		})
+		if err != nil {
 			return err
 		}
+		result.Records = answer.Records
 		if count := len(result.Records); count > 0 {
 			result.NextOffset = result.Records[count-1].Offset + 1
 		}
@@ -285,15 +290,14 @@ func (reader *Reader) findOffsetByTime(
 	}
 	err = reader.readView(ctx, log, isLinearizable, selectTail, func(view *shard.LogView) error {
 		position = view.Position
-		return reader.readDisk(ctx, defaultReadBytes, func() (err error) {
-			var found bool
-			offset, found, err = reader.config.Store.FindOffsetByTime(log, timestamp)
-			if found || err != nil {
-				return err
-			}
-			offset = unappliedOffset
-			return nil
+		answer, err := reader.ResolveQuery(ctx, log, query.Query{
+			Kind: query.SeekTime, From: view.FirstOffset, Until: math.MaxUint64, Time: timestamp,
 		})
+		offset = unappliedOffset
+		if answer.IsFinal {
+			offset = max(answer.Offset, view.FirstOffset)
+		}
+		return err
 	})
 	return offset, position, err
 }

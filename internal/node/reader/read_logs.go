@@ -45,8 +45,10 @@ func (reader *Reader) readFromView(
 	maxBytes = min(maxBytes, maxReadBytes)
 	request := ReadRequest{Log: view.Log, From: new(from), Limit: maxBytes/storedRecordBytes + 1, MaxBytes: maxBytes}
 	if err := reader.collectRecords(ctx, view, &request, &result); err != nil {
-		// Read replaces an outdated view, and reports damage.
-		return reader.Read(ctx, request)
+		if isViewOutdated(err) {
+			return reader.Read(ctx, request)
+		}
+		return ReadResult{}, shard.ConvertReadError(err)
 	}
 	return result, nil
 }

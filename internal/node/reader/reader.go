@@ -10,7 +10,8 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/shard"
-	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/query"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // Replicas is the part of *shard.Set that reads use.
@@ -23,10 +24,8 @@ type Replicas interface {
 
 // Store is the part of *engine.Engine that reads use.
 type Store interface {
-	Read(log ids.LogID, from, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
-	FindOffsetByTime(log ids.LogID, timestamp int64) (offset uint64, found bool, err error)
-	FindEventTime(log ids.LogID, eventTime int64, from uint64) (*record.Stored, error)
-	LookupKey(log ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
+	GetAppliedEnd(log ids.LogID) (store.Position, error)
+	RunQuery(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
 }
 
 // WAL has the payloads that the entry cache has evicted.
@@ -40,7 +39,9 @@ type Config struct {
 	Store       Store
 	WAL         WAL
 	MemoryLimit int64
-	// ReportDamage takes the error of each read, which may be nil, and must not block.
+	// RunRemoteQuery is fetcher.Fetcher.RunQuery.
+	RunRemoteQuery func(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
+	// ReportDamage takes errors of the store, and must not block.
 	ReportDamage func(ids.LogID, error)
 }
 

@@ -146,8 +146,11 @@ func ConvertReadError(err error) error {
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "read ended early: %v", err)
 	case errors.Is(err, store.ErrCorrupt):
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		return weirv1.NewUnreadableRecordsError(
 			"the records are damaged, and unreadable until they are repaired from another replica: %v", err)
+	case errors.Is(err, engine.ErrNotLocal):
+		return weirv1.NewUnreadableRecordsError(
+			"the records are unreadable until a node that has them is reachable: %v", err)
 	case errors.Is(err, engine.ErrUnknownLog), errors.Is(err, store.ErrClosed):
 		return &NotLeaderError{}
 	default:

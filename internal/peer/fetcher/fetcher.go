@@ -1,16 +1,19 @@
 package fetcher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/query"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -36,6 +39,12 @@ type Source interface {
 type Store interface {
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ExportUnapplied(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+	RunQuery(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
+	GetAppliedEnd(log ids.LogID) (store.Position, error)
+	ContradictsPosition(log ids.LogID, position store.Position) bool
+	ListMissingRanges(log ids.LogID) []store.Extent
+	FindPieceStart(log ids.LogID, end store.Position, minByte, sizeBytes uint64) (store.Position, error)
+	OpenPiece(log ids.LogID, extent store.Extent) (*engine.Piece, error)
 }
 
 // Placement says where the history of a log is, as far as the local replica knows.
@@ -68,6 +77,8 @@ type Config struct {
 	ListOtherSources func(log ids.LogID) []Source
 	// OpenFile, if not nil, serves FetchFiles.
 	OpenFile func(log ids.LogID, name []byte) (io.ReadCloser, error)
+	// PieceBytes is about how much of a missing range is fetched and synced as a unit, if segments are smaller. The default is 64 MiB.
+	PieceBytes uint64
 	// MemoryBytes bounds the answers that the node builds for others and receives from them.
 	MemoryBytes int64
 	Logger      *slog.Logger
@@ -78,13 +89,23 @@ type Stats struct{ ReceivedBytes, SentBytes uint64 }
 
 // Fetcher fetches for one node, and serves the fetchers of the others. Its methods are safe for concurrent use.
 type Fetcher struct {
-	config                   Config
-	receivedBytes, sentBytes atomic.Uint64
+	config                         Config
+	receivedBytes, sentBytes       atomic.Uint64
+	receivedAnswers, servedAnswers answerBudget
+	requests                       fillRequests
+	// filledLogs maps each log whose pieces are open to a channel that is closed afterwards.
+	filledLogs sync.Map
 }
 
 // New returns a Fetcher. It precedes the start of config.Endpoint.
 func New(config Config) *Fetcher {
-	f := &Fetcher{config: config}
+	config.PieceBytes = cmp.Or(config.PieceBytes, 64<<20)
+	f := &Fetcher{
+		config: config, receivedAnswers: newAnswerBudget(config.MemoryBytes / 2), servedAnswers: newAnswerBudget(config.MemoryBytes / 2),
+	}
+	f.requests.signal = make(chan struct{}, 1)
+	config.Endpoint.SetHandler(transfer.RequestPiece, f.servePieceStart)
+	config.Endpoint.SetHandler(transfer.RequestQuery, f.serveQuery)
 	config.Endpoint.SetHandler(transfer.RequestRange, f.serveRange)
 	config.Endpoint.SetHandler(transfer.RequestFile, f.serveFile)
 	return f
@@ -129,6 +150,8 @@ type attempt struct {
 	cancel context.CancelCauseFunc
 	// claim is nil unless Source is a *peerSource.
 	claim *transfer.Claim
+	// isSlow makes finish count the attempt as a failure of the node.
+	isSlow bool
 }
 
 // claimNext returns nil if no source remains.
@@ -141,7 +164,8 @@ func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 		}
 		return 0
 	}
-	if next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, getCost, next.cancel); next.claim != nil {
+	next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, getCost, next.cancel)
+	if next.claim != nil {
 		node := next.claim.Node
 		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })
 		index := slices.IndexFunc(s.placement.Replicas, func(id ids.ReplicaID) bool { return id.Node() == node })
@@ -159,7 +183,7 @@ func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 func (a *attempt) finish(err error) {
 	if a.claim != nil {
 		isStreamFailure := errors.Is(err, transfer.ErrStreamFailed) && a.ctx.Err() == nil
-		a.claim.Release(isStreamFailure || (err != nil && errors.Is(context.Cause(a.ctx), errOvertaken)))
+		a.claim.Release(isStreamFailure || a.isSlow)
 	}
 	a.cancel(nil)
 }

@@ -47,7 +47,8 @@ func (f *Fetcher) serveFile(stream *transport.Stream, body []byte) error {
 			err = response.SendData(read, func(buffer []byte) ([]byte, error) {
 				sizeBytes, err := file.Read(buffer)
 				f.sentBytes.Add(uint64(sizeBytes))
-				if isAtEnd = errors.Is(err, io.EOF); isAtEnd {
+				isAtEnd = errors.Is(err, io.EOF)
+				if isAtEnd {
 					err = nil
 				}
 				return buffer[:sizeBytes], err

@@ -12,9 +12,11 @@ import (
 
 // peerSource is the Source for a replica on another node.
 type peerSource struct {
-	Source
 	fetcher *Fetcher
 	replica ids.ReplicaID
+	// predictFileOffset is that of transfer.Pull for FetchFrames, and bytesPerSecond its expected rate or 0.
+	predictFileOffset func(streamByte uint64) uint64
+	bytesPerSecond    float64
 }
 
 // callHeader begins each request that is addressed to a replica.

@@ -79,7 +79,8 @@ func (e *Endpoint) readReplies(ctx context.Context, stream *transport.Stream, pu
 	}
 	for err == nil {
 		var body []byte
-		if body, err = stream.ReadFrame(); err != nil {
+		body, err = stream.ReadFrame()
+		if err != nil {
 			return ReplyHeader{}, nil, fmt.Errorf("%w: %w", ErrStreamFailed, err)
 		}
 		header, payload, err = decodeReply(body)

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
@@ -20,8 +21,10 @@ const (
 	// CostFailed applies for a recent failure of any stream to the node.
 	CostFailed = 200
 
-	// sourceStatsTTL is how long a reported load, a rate or a stream failure affects the choice.
+	// sourceStatsTTL is how long a reported load or a stream failure affects the choice. A rate lasts longer, because
+	// it takes a slow transfer to measure it again.
 	sourceStatsTTL = 5 * time.Second
+	rateTTL        = 30 * time.Second
 )
 
 var errSourceSuspected = errors.New("source is suspected")
@@ -35,10 +38,15 @@ type sourceNode struct {
 
 // getRate returns 0 unless the rate is recent.
 func (s *sourceNode) getRate() float64 {
-	if time.Since(s.measuredAt) >= sourceStatsTTL {
+	if time.Since(s.measuredAt) >= rateTTL {
 		return 0
 	}
 	return s.bytesPerSecond
+}
+
+func (s *sourceNode) isSlow(bestRate float64) bool {
+	rate := s.getRate()
+	return rate > 0 && rate < bestRate/slowRateDivisor
 }
 
 // Claim counts as load of Node until Release.
@@ -46,6 +54,9 @@ type Claim struct {
 	Node      ids.NodeID
 	endpoint  *Endpoint
 	interrupt context.CancelCauseFunc
+	// candidates are the nodes from which Node was selected.
+	candidates []ids.NodeID
+	wasSlow    bool
 }
 
 // ClaimSource selects the cheapest of nodes that is not suspected, and of equal ones the least recently used. It returns nil
@@ -54,11 +65,8 @@ type Claim struct {
 func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int, interrupt context.CancelCauseFunc) *Claim {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	bestRate := 0.0
-	for _, node := range nodes {
-		bestRate = max(bestRate, e.findSourceNode(node).getRate())
-	}
-	claim := &Claim{endpoint: e, interrupt: interrupt}
+	bestRate := e.findBestRate(nodes)
+	claim := &Claim{endpoint: e, interrupt: interrupt, candidates: slices.Clone(nodes)}
 	var best *sourceNode
 	bestCost := 0
 	for _, node := range nodes {
@@ -72,6 +80,7 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 	if best == nil {
 		return nil
 	}
+	claim.wasSlow = best.isSlow(bestRate)
 	best.ownPullCount++
 	best.claimedAt = time.Now()
 	e.claims[claim] = struct{}{}
@@ -81,17 +90,37 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 // IsSuspected reports whether ClaimSource skips node.
 func (e *Endpoint) IsSuspected(node ids.NodeID) bool { return e.config.PeerStatus(node).IsSuspected() }
 
-// RecordRate notes that the source has sent sizeBytes within duration, without being paced.
-func (c *Claim) RecordRate(sizeBytes uint64, duration time.Duration) {
-	// The rate of a short transfer is that of its round trip.
-	if duration < PullDuration/2 && sizeBytes < 2*LargeChunkBytes {
-		return
-	}
+// GetRate returns the recent bytes per second of the source, or 0.
+func (c *Claim) GetRate() float64 {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
-	source := c.endpoint.findSourceNode(c.Node)
+	return c.endpoint.findSourceNode(c.Node).getRate()
+}
+
+// RecordRate notes that the source has sent sizeBytes within duration, without being paced. It reports whether that shows the
+// source to be slow, which ClaimSource did not know.
+func (c *Claim) RecordRate(sizeBytes uint64, duration time.Duration) (hasBecomeSlow bool) {
+	// The rate of a short transfer is that of its round trip.
+	if duration < PullDuration/2 && sizeBytes < 2*LargeChunkBytes {
+		return false
+	}
+	e := c.endpoint
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	source := e.findSourceNode(c.Node)
 	source.bytesPerSecond = float64(max(sizeBytes, 1)) / max(duration, time.Microsecond).Seconds()
 	source.measuredAt = time.Now()
+	return !c.wasSlow && source.isSlow(e.findBestRate(c.candidates))
+}
+
+// findBestRate requires the mutex.
+func (e *Endpoint) findBestRate(nodes []ids.NodeID) (bestRate float64) {
+	for _, node := range nodes {
+		if !e.IsSuspected(node) {
+			bestRate = max(bestRate, e.findSourceNode(node).getRate())
+		}
+	}
+	return bestRate
 }
 
 // Release ends the claim. hasNodeFailed makes the transfers of all logs avoid the source for a while.
@@ -130,7 +159,7 @@ func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
 	if time.Since(source.reportedAt) < sourceStatsTTL {
 		cost = max(cost, source.reportedPullCount-1)
 	}
-	if rate := source.getRate(); rate > 0 && rate < bestRate/slowRateDivisor {
+	if source.isSlow(bestRate) {
 		cost += costSlow
 	}
 	if time.Since(source.failedAt) < sourceStatsTTL {

@@ -41,7 +41,7 @@ type verification struct {
 }
 
 // Verify checks that each log has all its voters, that each has applied what was committed when the call
-// began, and that their stored records agree. It waits for lagging replicas as long as they make progress.
+// began and lacks no range, and that their stored records agree. It waits for replicas as long as they make progress.
 // Without names it also checks the catalog, which CheckedCount leaves out, and skips logs that are deleted meanwhile.
 func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*weirv1.VerifyResponse, error) {
 	local, err := s.readCatalogCopy(ctx)
@@ -126,8 +126,11 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 			for _, status := range view.replicas {
 				key := replicaKey{v.log.ID, ids.ReplicaID(status.ReplicaId)}
 				position := status.AppliedIndex + status.Recovery.GetReceivedBytes()
-				if status.State != stateUnreachable && status.AppliedIndex < v.target.GetAppliedIndex() &&
-					position != progress[key] {
+				isBehind := status.AppliedIndex < v.target.GetAppliedIndex()
+				if !isBehind {
+					position = status.MissingHistoryBytes
+				}
+				if status.State != stateUnreachable && (isBehind || position > 0) && position != progress[key] {
 					progress[key], progressAt = position, time.Now()
 				}
 			}
@@ -164,6 +167,8 @@ func (v *verification) checkReplicas(view *logView) string {
 		case status.AppliedIndex < v.target.AppliedIndex:
 			return fmt.Sprintf("the replica on %s is %s and has applied index %d of %d",
 				status.Node, status.State, status.AppliedIndex, v.target.AppliedIndex)
+		case status.LacksHistory:
+			return fmt.Sprintf("the replica on %s lacks %d bytes of history", status.Node, status.MissingHistoryBytes)
 		case status.Role == string(replica.RoleLearner):
 			return fmt.Sprintf("the replica on %s is not a voter", status.Node)
 		}

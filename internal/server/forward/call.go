@@ -219,6 +219,9 @@ func (c Call[Response]) sendAttempt(
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER:
 		return response, errNoLeader
 	case weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE:
+		if apiError.AreRecordsUnreadable() {
+			return response, apiError
+		}
 		f.clocks.discardReading(leader)
 		return response, errNoLeader
 	case weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED:

@@ -118,9 +118,12 @@ func (v *view) findRecordsHash(ctx context.Context, class iosched.Class, nextOff
 
 // ComputeHash verifies the retained bytes on disk and returns the running hash of the records below
 // nextOffset, which must be an applied append boundary. The hash is equal on all replicas, whatever each
-// has trimmed.
+// has trimmed. A replica with a missing range has none.
 func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint64) (hash uint64, err error) {
 	err = e.readView(id, func(v *view) error {
+		if missing := v.listMissingRanges(); len(missing) > 0 {
+			return fmt.Errorf("%w: offsets %d to %d", ErrNotLocal, max(missing[0].Start.Offset, v.firstOffset), missing[0].End.Offset)
+		}
 		hash, err = v.findRecordsHash(ctx, iosched.ClientRead, nextOffset)
 		if err != nil {
 			return err

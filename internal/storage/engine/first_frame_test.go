@@ -175,7 +175,7 @@ func TestRepairFromTheZeroPositionTakesNoOtherHistory(t *testing.T) {
 		source := startSingleSegmentReplica(t, other)
 		_, err = r.Scrub(t.Context(), testLog, iosched.Maintenance, source.exportChunk)
 		require.ErrorIs(t, err, store.ErrCorrupt)
-		_, err = r.RetryRepair(testLog, r.ListDamage(testLog)[0].Start, source.exportChunk)
+		_, err = r.RepairAt(testLog, r.ListDamage(testLog)[0].Start, source.exportChunk)
 		require.Error(t, err)
 		r.requireRepair(t)
 	}

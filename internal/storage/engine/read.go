@@ -1,15 +1,11 @@
 package engine
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -118,33 +114,6 @@ func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64,
 		return err
 	})
 	return offset, found && err == nil, err
-}
-
-// FindBoundary is store.Store.FindBoundary for the applied frames, in the maintenance class.
-func (e *Engine) FindBoundary(
-	ctx context.Context, id ids.LogID, isPast func(store.Boundary) bool,
-) (last, next store.Boundary, err error) {
-	err = e.readView(id, func(v *view) (err error) {
-		last, next, err = v.store.FindBoundary(ctx, iosched.Maintenance, v.extent.End, isPast)
-		return err
-	})
-	return last, next, err
-}
-
-// LookupKey returns the retained, applied records that have key and an offset below limit, newest first: at
-// most maxRecords and maxBytes, but at least one if any exists.
-func (e *Engine) LookupKey(
-	id ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int,
-) (records []record.Stored, err error) {
-	err = e.readView(id, func(v *view) (err error) {
-		query := store.Query{From: v.firstOffset, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}
-		records, err = v.store.LookupKey(key, query, v.extent.End)
-		if errors.Is(err, store.ErrTrimmed) {
-			err = cmp.Or(v.checkLocal(0), err)
-		}
-		return err
-	})
-	return records, err
 }
 
 // Snapshot returns the log's state as of its applied index, and the stream position that a receiver must

@@ -65,9 +65,9 @@ func (e *Engine) ListDamage(id ids.LogID) []store.Extent {
 
 func (v *view) listDamage() []store.Extent { return v.store.ListDamage(v.extent, v.firstOffset) }
 
-// RetryRepair repairs the damage of ListDamage that begins at start, and reads no other part of the log. It fails unless
+// RepairAt repairs the damage that begins at start, and reads no other part of the log. It fails unless
 // the frame at start then verifies. After a success the caller scrubs the log, because that damage may have hidden more.
-func (e *Engine) RetryRepair(id ids.LogID, start store.Position, sources ...repair.Source) (repairedBytes uint64, err error) {
+func (e *Engine) RepairAt(id ids.LogID, start store.Position, sources ...repair.Source) (repairedBytes uint64, err error) {
 	scrubber := e.newScrubber(iosched.Snapshot, sources)
 	return scrubber.Finish(e.readView(id, func(v *view) error { return scrubber.RepairAt(v.getRepairTarget(), start) }))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // DamageError is the result of a scrub that has read all frames and could not repair some. It wraps store.ErrCorrupt.
@@ -102,13 +103,20 @@ func (s *Scrubber) Scrub(ctx context.Context, target Target) error {
 // RepairAt repairs the damage that begins at start, and reads no other part of target. It fails unless the frame at start
 // then verifies.
 func (s *Scrubber) RepairAt(target Target, start store.Position) error {
-	if err := s.repairFromSources(target, start); err != nil {
+	verifyFrame := func() error {
+		if end, err := target.Store.Verify(start, target.Extent.End, make([]byte, vfs.BlockBytes)); end == start {
+			return err
+		}
+		return nil
+	}
+	if !target.Extent.Contains(start) {
+		return fmt.Errorf("%w: position=%d is outside the retained frames", store.ErrTrimmed, start.Byte)
+	} else if err := verifyFrame(); !errors.Is(err, store.ErrCorrupt) {
+		return err
+	} else if err := s.repairFromSources(target, start); err != nil {
 		return err
 	}
-	if end, err := target.Store.Verify(start, target.Extent.End, make([]byte, ReadBytes)); end == start {
-		return err
-	}
-	return nil
+	return verifyFrame()
 }
 
 func (s *Scrubber) recordDamage(damage *DamageError) {

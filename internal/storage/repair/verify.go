@@ -19,9 +19,11 @@ type Target struct {
 	FirstOffset uint64
 }
 
-// Verify reads the frames of target in class, and returns the error of the first damaged one.
+// Verify reads the frames of target in class, and returns the error of the first damaged one. It passes missing ranges.
 func Verify(ctx context.Context, scheduler *iosched.Scheduler, class iosched.Class, target Target) error {
-	return visitDamage(ctx, scheduler, class, target, func(start store.Position, err error) (store.Position, error) { return start, err })
+	return visitDamage(ctx, scheduler, class, target, func(start store.Position, err error) (store.Position, error) {
+		return start, &store.DamagedFrameError{Start: start, Cause: err}
+	})
 }
 
 // visitDamage calls onDamage with the position and the error of each damaged frame of target, and continues at the position
@@ -42,6 +44,10 @@ func visitDamage(ctx context.Context, scheduler *iosched.Scheduler, class iosche
 			from = target.Store.Extent().Start
 			continue
 		}
+		if errors.Is(err, store.ErrNotLocal) {
+			from = skipMissingRange(target, from)
+			continue
+		}
 		if errors.Is(err, store.ErrCorrupt) {
 			end, err = onDamage(end, err)
 		}
@@ -51,4 +57,14 @@ func visitDamage(ctx context.Context, scheduler *iosched.Scheduler, class iosche
 		from = end
 	}
 	return nil
+}
+
+// skipMissingRange returns the end of the missing range that contains position, or position if it has been filled meanwhile.
+func skipMissingRange(target Target, position store.Position) store.Position {
+	for _, missing := range target.Store.ListMissingRanges(target.Store.Extent()) {
+		if missing.Contains(position) {
+			return missing.End
+		}
+	}
+	return position
 }

@@ -4,6 +4,16 @@ package store
 
 import "slices"
 
+// DamagedFrameError says where a repair must begin. Cause wraps ErrCorrupt.
+type DamagedFrameError struct {
+	Start Position
+	Cause error
+}
+
+func (e *DamagedFrameError) Error() string { return e.Cause.Error() }
+
+func (e *DamagedFrameError) Unwrap() error { return e.Cause }
+
 // RecordDamage notes that the frame at damaged.Start is corrupt, and that verification resumes at damaged.End. The entry
 // lasts until Verify accepts that frame or the frame is removed.
 func (s *Store) RecordDamage(damaged Extent) {

@@ -41,7 +41,7 @@ func (s *Store) reportDamage(invalid Position) {
 	isRecorded := slices.ContainsFunc(s.damage, func(damaged Extent) bool { return damaged.Contains(invalid) })
 	s.mutex.RUnlock()
 	if onDamage := s.directory.options.OnDamage; onDamage != nil && !isRecorded {
-		onDamage(s.name.Log, ErrCorrupt)
+		onDamage(s.name.Log, &DamagedFrameError{Start: invalid, Cause: ErrCorrupt})
 	}
 }
 

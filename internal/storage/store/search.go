@@ -4,6 +4,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -21,7 +22,8 @@ type Boundary struct {
 
 // FindBoundary returns the last retained boundary up to limit that is not past, and the first that is. isPast is false for a
 // prefix of the stream, and must use only Offset and Progress. Damaged frames have no boundary. It reads about one index
-// block, in class. It returns ErrNotLocal if the last such boundary may lie in a missing range.
+// block, in class. It returns ErrNotLocal if the last such boundary may lie in a missing range, with the nearest
+// boundaries on both sides of it.
 func (s *Store) FindBoundary(
 	ctx context.Context, class iosched.Class, limit Position, isPast func(Boundary) bool,
 ) (last, next Boundary, err error) {
@@ -52,10 +54,10 @@ func (s *Store) FindBoundary(
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrNotLocal) {
 		return Boundary{}, Boundary{}, err
 	}
-	return last, next, nil
+	return last, next, err
 }
 
 // scanToBoundary visits the index blocks of extent, from the last that may begin before the target backward, until visit has

@@ -71,8 +71,8 @@ check_mutation 'retention removes young records' core/sequencer/retention.go \
 	'>= r.MaxAge' '>= r.MaxAge*9/10' 'change-retention|check-progress'
 check_mutation 'retention keeps too few bytes' core/sequencer/retention.go \
 	'>= r.MaxBytes' '>= r.MaxBytes*3/4' 'change-retention|check-progress'
-check_mutation 'lookup omits the newest record' storage/engine/read.go \
-	'From: v.firstOffset, Until: limit,' 'From: v.firstOffset, Until: limit - 1,' heal
+check_mutation 'lookup omits the newest record' storage/engine/query.go \
+	'Until: q.Until, MaxRecords' 'Until: q.Until - 1, MaxRecords' heal
 check_mutation 'removed retention stays in force' core/sequencer/settings.go 's.settings = settings' \
 	'settings.Retention = cmp.Or(settings.Retention, s.settings.Retention); s.settings = settings' 'change-retention|check-progress'
 check_mutation 'log time follows the wall clock' core/replica/admission.go \
