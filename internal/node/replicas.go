@@ -42,6 +42,7 @@ func (n *Node) convertSettings(settings catalog.ReplicaSettings) replica.Setting
 		SegmentBytes:   n.config.SegmentBytes,
 		IsFromVersion3: settings.IsFromVersion3,
 		MinOffset:      settings.MinOffset,
+		IsBackedUp:     settings.HasObjectStore && !n.config.IgnoresBackup,
 	}
 }
 

@@ -272,6 +272,8 @@ type ReplicaStatus struct {
 	// The name of the node that this replica takes for the leader.
 	Leader     string `protobuf:"bytes,17,opt,name=leader,proto3" json:"leader,omitempty"`
 	VoterCount uint32 `protobuf:"varint,18,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	// The end of the records that the replica knows to be in the object store.
+	UploadedOffset uint64 `protobuf:"varint,60,opt,name=uploaded_offset,json=uploadedOffset,proto3" json:"uploaded_offset,omitempty"`
 	// Set while the replica recovers by snapshot.
 	Recovery *Recovery `protobuf:"bytes,19,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The positions in the log's byte stream of the commit point and of the applied point.
@@ -459,6 +461,13 @@ func (x *ReplicaStatus) GetLeader() string {
 func (x *ReplicaStatus) GetVoterCount() uint32 {
 	if x != nil {
 		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetUploadedOffset() uint64 {
+	if x != nil {
+		return x.UploadedOffset
 	}
 	return 0
 }
@@ -1614,8 +1623,10 @@ type DescribeLogResponse struct {
 	HasSpare bool `protobuf:"varint,12,opt,name=has_spare,json=hasSpare,proto3" json:"has_spare,omitempty"`
 	// The number of reachable replicas that have the log's whole history. No record has fewer copies.
 	MinHistoryCopies uint32 `protobuf:"varint,13,opt,name=min_history_copies,json=minHistoryCopies,proto3" json:"min_history_copies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The end of the records that are known to be in the object store.
+	UploadedOffset uint64 `protobuf:"varint,40,opt,name=uploaded_offset,json=uploadedOffset,proto3" json:"uploaded_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeLogResponse) Reset() {
@@ -1735,6 +1746,13 @@ func (x *DescribeLogResponse) GetHasSpare() bool {
 func (x *DescribeLogResponse) GetMinHistoryCopies() uint32 {
 	if x != nil {
 		return x.MinHistoryCopies
+	}
+	return 0
+}
+
+func (x *DescribeLogResponse) GetUploadedOffset() uint64 {
+	if x != nil {
+		return x.UploadedOffset
 	}
 	return 0
 }
@@ -4721,7 +4739,7 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\xe1\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\xe1\x01\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
@@ -4735,7 +4753,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xa1\t\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xca\t\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4759,7 +4777,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x10 \x01(\x04R\vstoredBytes\x12\x16\n" +
 	"\x06leader\x18\x11 \x01(\tR\x06leader\x12\x1f\n" +
 	"\vvoter_count\x18\x12 \x01(\rR\n" +
-	"voterCount\x12-\n" +
+	"voterCount\x12'\n" +
+	"\x0fuploaded_offset\x18< \x01(\x04R\x0euploadedOffset\x12-\n" +
 	"\brecovery\x18\x13 \x01(\v2\x11.weir.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fcommitted_bytes\x18\x14 \x01(\x04R\x0ecommittedBytes\x12#\n" +
 	"\rapplied_bytes\x18\x15 \x01(\x04R\fappliedBytes\x12\x1d\n" +
@@ -4866,7 +4885,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04logs\x18\x01 \x03(\v2\f.weir.v1.LogR\x04logs\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"(\n" +
 	"\x12DescribeLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe1\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x8a\x04\n" +
 	"\x13DescribeLogResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -4882,7 +4901,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	" \x03(\x04R\x0frecoveryOffsets\x12/\n" +
 	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\x12\x1b\n" +
 	"\thas_spare\x18\f \x01(\bR\bhasSpare\x12,\n" +
-	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\"\xab\x04\n" +
+	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\x12'\n" +
+	"\x0fuploaded_offset\x18( \x01(\x04R\x0euploadedOffset\"\xab\x04\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -5113,7 +5133,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\x9d\x0f\n" +
+	"\fRIGHT_CURSOR\x10\x052\xfe\x10\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -5133,7 +5153,10 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12\x1d.weir.v1.GetNodeStatusRequest\x1a\x1e.weir.v1.GetNodeStatusResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/node\x129\n" +
 	"\x06Verify\x12\x16.weir.v1.VerifyRequest\x1a\x17.weir.v1.VerifyResponse\x12N\n" +
-	"\rComputeHashes\x12\x1d.weir.v1.ComputeHashesRequest\x1a\x1e.weir.v1.ComputeHashesResponse\x12B\n" +
+	"\rComputeHashes\x12\x1d.weir.v1.ComputeHashesRequest\x1a\x1e.weir.v1.ComputeHashesResponse\x12T\n" +
+	"\x0fGetBackupStatus\x12\x1f.weir.v1.GetBackupStatusRequest\x1a .weir.v1.GetBackupStatusResponse\x12K\n" +
+	"\fVerifyBackup\x12\x1c.weir.v1.VerifyBackupRequest\x1a\x1d.weir.v1.VerifyBackupResponse\x12<\n" +
+	"\aRestore\x12\x17.weir.v1.RestoreRequest\x1a\x18.weir.v1.RestoreResponse\x12B\n" +
 	"\tSetFaults\x12\x19.weir.v1.SetFaultsRequest\x1a\x1a.weir.v1.SetFaultsResponse\x12H\n" +
 	"\vClearFaults\x12\x1b.weir.v1.ClearFaultsRequest\x1a\x1c.weir.v1.ClearFaultsResponse\x12T\n" +
 	"\x0fInjectPowerLoss\x12\x1f.weir.v1.InjectPowerLossRequest\x1a .weir.v1.InjectPowerLossResponse\x12H\n" +
@@ -5232,6 +5255,12 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	nil,                              // 68: weir.v1.ReadArchiveResponse.CursorsEntry
 	(*StoredRecord)(nil),             // 69: weir.v1.StoredRecord
 	(*AppendOutcomes)(nil),           // 70: weir.v1.AppendOutcomes
+	(*GetBackupStatusRequest)(nil),   // 71: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 72: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 73: weir.v1.RestoreRequest
+	(*GetBackupStatusResponse)(nil),  // 74: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 75: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 76: weir.v1.RestoreResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -5279,42 +5308,48 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	36, // 42: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
 	38, // 43: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
 	43, // 44: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	46, // 45: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	48, // 46: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	50, // 47: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	52, // 48: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	54, // 49: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	56, // 50: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	58, // 51: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	62, // 52: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	64, // 53: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	66, // 54: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	10, // 55: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	12, // 56: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	14, // 57: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	16, // 58: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	18, // 59: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	20, // 60: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	22, // 61: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	24, // 62: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	29, // 63: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	31, // 64: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	35, // 65: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	37, // 66: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	39, // 67: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	44, // 68: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	47, // 69: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	49, // 70: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	51, // 71: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	53, // 72: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	55, // 73: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	57, // 74: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	59, // 75: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	63, // 76: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	65, // 77: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	67, // 78: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	55, // [55:79] is the sub-list for method output_type
-	31, // [31:55] is the sub-list for method input_type
+	71, // 45: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	72, // 46: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	73, // 47: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	46, // 48: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	48, // 49: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	50, // 50: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	52, // 51: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	54, // 52: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	56, // 53: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	58, // 54: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	62, // 55: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	64, // 56: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	66, // 57: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	10, // 58: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	12, // 59: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	14, // 60: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	16, // 61: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	18, // 62: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	20, // 63: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	22, // 64: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	24, // 65: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	29, // 66: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	31, // 67: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	35, // 68: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	37, // 69: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	39, // 70: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	44, // 71: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	74, // 72: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	75, // 73: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	76, // 74: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	47, // 75: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	49, // 76: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	51, // 77: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	53, // 78: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	55, // 79: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	57, // 80: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	59, // 81: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	63, // 82: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	65, // 83: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	67, // 84: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	58, // [58:85] is the sub-list for method output_type
+	31, // [31:58] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -5325,6 +5360,7 @@ func file_weir_v1_admin_proto_init() {
 	if File_weir_v1_admin_proto != nil {
 		return
 	}
+	file_weir_v1_backup_proto_init()
 	file_weir_v1_log_proto_init()
 	file_weir_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}

@@ -33,6 +33,9 @@ const (
 	AdminService_GetNodeStatus_FullMethodName    = "/weir.v1.AdminService/GetNodeStatus"
 	AdminService_Verify_FullMethodName           = "/weir.v1.AdminService/Verify"
 	AdminService_ComputeHashes_FullMethodName    = "/weir.v1.AdminService/ComputeHashes"
+	AdminService_GetBackupStatus_FullMethodName  = "/weir.v1.AdminService/GetBackupStatus"
+	AdminService_VerifyBackup_FullMethodName     = "/weir.v1.AdminService/VerifyBackup"
+	AdminService_Restore_FullMethodName          = "/weir.v1.AdminService/Restore"
 	AdminService_SetFaults_FullMethodName        = "/weir.v1.AdminService/SetFaults"
 	AdminService_ClearFaults_FullMethodName      = "/weir.v1.AdminService/ClearFaults"
 	AdminService_InjectPowerLoss_FullMethodName  = "/weir.v1.AdminService/InjectPowerLoss"
@@ -81,6 +84,12 @@ type AdminServiceClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// ComputeHashes recomputes hashes of the called node's replicas from disk.
 	ComputeHashes(ctx context.Context, in *ComputeHashesRequest, opts ...grpc.CallOption) (*ComputeHashesResponse, error)
+	// GetBackupStatus asks every node how far the object store lags behind the logs that it leads.
+	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*GetBackupStatusResponse, error)
+	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
+	VerifyBackup(ctx context.Context, in *VerifyBackupRequest, opts ...grpc.CallOption) (*VerifyBackupResponse, error)
+	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
+	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 	// SetFaults injects the faults that the request sets, and keeps the others.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error)
 	// ClearFaults ends every injected fault on a node.
@@ -252,6 +261,36 @@ func (c *adminServiceClient) ComputeHashes(ctx context.Context, in *ComputeHashe
 	return out, nil
 }
 
+func (c *adminServiceClient) GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*GetBackupStatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetBackupStatusResponse)
+	err := c.cc.Invoke(ctx, AdminService_GetBackupStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) VerifyBackup(ctx context.Context, in *VerifyBackupRequest, opts ...grpc.CallOption) (*VerifyBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyBackupResponse)
+	err := c.cc.Invoke(ctx, AdminService_VerifyBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreResponse)
+	err := c.cc.Invoke(ctx, AdminService_Restore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetFaultsResponse)
@@ -388,6 +427,12 @@ type AdminServiceServer interface {
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// ComputeHashes recomputes hashes of the called node's replicas from disk.
 	ComputeHashes(context.Context, *ComputeHashesRequest) (*ComputeHashesResponse, error)
+	// GetBackupStatus asks every node how far the object store lags behind the logs that it leads.
+	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*GetBackupStatusResponse, error)
+	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
+	VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error)
+	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
+	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	// SetFaults injects the faults that the request sets, and keeps the others.
 	SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error)
 	// ClearFaults ends every injected fault on a node.
@@ -460,6 +505,15 @@ func (UnimplementedAdminServiceServer) Verify(context.Context, *VerifyRequest) (
 }
 func (UnimplementedAdminServiceServer) ComputeHashes(context.Context, *ComputeHashesRequest) (*ComputeHashesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeHashes not implemented")
+}
+func (UnimplementedAdminServiceServer) GetBackupStatus(context.Context, *GetBackupStatusRequest) (*GetBackupStatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBackupStatus not implemented")
+}
+func (UnimplementedAdminServiceServer) VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
 }
 func (UnimplementedAdminServiceServer) SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFaults not implemented")
@@ -764,6 +818,60 @@ func _AdminService_ComputeHashes_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_GetBackupStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBackupStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetBackupStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetBackupStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetBackupStatus(ctx, req.(*GetBackupStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_VerifyBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).VerifyBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_VerifyBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).VerifyBackup(ctx, req.(*VerifyBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_Restore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).Restore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_Restore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).Restore(ctx, req.(*RestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_SetFaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetFaultsRequest)
 	if err := dec(in); err != nil {
@@ -1006,6 +1114,18 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ComputeHashes",
 			Handler:    _AdminService_ComputeHashes_Handler,
+		},
+		{
+			MethodName: "GetBackupStatus",
+			Handler:    _AdminService_GetBackupStatus_Handler,
+		},
+		{
+			MethodName: "VerifyBackup",
+			Handler:    _AdminService_VerifyBackup_Handler,
+		},
+		{
+			MethodName: "Restore",
+			Handler:    _AdminService_Restore_Handler,
 		},
 		{
 			MethodName: "SetFaults",

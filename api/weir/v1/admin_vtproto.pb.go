@@ -185,6 +185,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedOffset))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Limits != nil {
 		size, err := m.Limits.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1372,6 +1379,13 @@ func (m *DescribeLogResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UploadedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedOffset))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MinHistoryCopies != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHistoryCopies))
@@ -4366,6 +4380,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		l = m.Limits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UploadedOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadedOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4792,6 +4809,9 @@ func (m *DescribeLogResponse) SizeVT() (n int) {
 	}
 	if m.MinHistoryCopies != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHistoryCopies))
+	}
+	if m.UploadedOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7059,6 +7079,25 @@ func (m *ReplicaStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedOffset", wireType)
+			}
+			m.UploadedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9855,6 +9894,25 @@ func (m *DescribeLogResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinHistoryCopies |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedOffset", wireType)
+			}
+			m.UploadedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17823,6 +17881,25 @@ func (m *ReplicaStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedOffset", wireType)
+			}
+			m.UploadedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20735,6 +20812,25 @@ func (m *DescribeLogResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) err
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinHistoryCopies |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedOffset", wireType)
+			}
+			m.UploadedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -25,6 +26,10 @@ type Delta struct {
 	PutTombstones []Tombstone
 	// CatalogRecovery, if not nil, begins a new history of the catalog.
 	CatalogRecovery *Recovery
+	// ObjectStore, unless it is empty, becomes State.ObjectStore.
+	ObjectStore string
+	// MinFirstOffset is the lowest Log.FirstOffset of every later log that is not restored.
+	MinFirstOffset uint64
 }
 
 // MaxLogsPerDelta bounds PutLogs so that an encoded delta stays well under the append size limit.
@@ -33,6 +38,7 @@ const MaxLogsPerDelta = 1000
 // IsEmpty reports whether the delta changes nothing.
 func (d *Delta) IsEmpty() bool {
 	return d.ClusterVersion == 0 && d.CatalogRecovery == nil && len(d.PutTombstones) == 0 &&
+		d.ObjectStore == "" && d.MinFirstOffset == 0 &&
 		len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
 }
 
@@ -46,6 +52,7 @@ func (s *State) Apply(deltas ...*Delta) *State {
 		revokedTokens:  slices.Clip(s.revokedTokens),
 		refusedTokens:  s.refusedTokens,
 		usedOffsets:    s.usedOffsets,
+		ObjectStore:    s.ObjectStore,
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
@@ -67,6 +74,8 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		s.recordEarlierDeletions()
 	}
 	s.clusterVersion = max(s.ClusterVersion(), delta.ClusterVersion)
+	s.ObjectStore = cmp.Or(delta.ObjectStore, s.ObjectStore)
+	s.usedOffsets.commonOffset = max(s.usedOffsets.commonOffset, delta.MinFirstOffset)
 	for _, id := range delta.DeleteNodes {
 		delete(s.nodes, id)
 	}
@@ -83,7 +92,7 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		if former != nil && former.Settings != log.Settings && s.clusterVersion >= ids.ClusterVersion2 {
 			log.SettingsVersion = s.Version
 		}
-		if former == nil {
+		if former == nil && log.Origin == nil {
 			log.FirstOffset = max(log.FirstOffset, s.usedOffsets.findFirstOffset(log.Name))
 		}
 		logs.setLog(log.ID, &log)

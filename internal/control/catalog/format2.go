@@ -26,6 +26,8 @@ func (d *Delta) toMessage() *catalogv1.Delta {
 		PutTokens:      convertAll(d.PutTokens, Token.toMessage),
 		DeleteTokens:   d.DeleteTokens,
 		PutTombstones:  convertAll(d.PutTombstones, Tombstone.toMessage),
+		ObjectStore:    d.ObjectStore,
+		MinFirstOffset: d.MinFirstOffset,
 	}
 	if d.CatalogRecovery != nil {
 		message.CatalogRecovery = d.CatalogRecovery.toMessage()
@@ -45,6 +47,8 @@ func parseDelta(message *catalogv1.Delta) *Delta {
 		PutTokens:      convertAll(message.PutTokens, parseToken),
 		DeleteTokens:   message.DeleteTokens,
 		PutTombstones:  convertAll(message.PutTombstones, parseTombstone),
+		ObjectStore:    message.ObjectStore,
+		MinFirstOffset: message.MinFirstOffset,
 	}
 	if message.CatalogRecovery != nil {
 		delta.CatalogRecovery = new(parseRecovery(message.CatalogRecovery))
@@ -65,6 +69,7 @@ func (s *State) toMessage() *catalogv1.State {
 		Tombstones:     convertAll(s.tombstones, Tombstone.toMessage),
 		RevokedTokens:  s.revokedTokens,
 		UsedOffsets:    s.usedOffsets.toMessage(),
+		ObjectStore:    s.ObjectStore,
 	}
 }
 
@@ -91,6 +96,7 @@ func parseState(message *catalogv1.State) *State {
 		clusterVersion: ids.ClusterVersion(message.ClusterVersion),
 		NextNodeID:     ids.NodeID(message.NextNodeId),
 		NextLogID:      ids.LogID(message.NextLogId),
+		ObjectStore:    message.ObjectStore,
 	}
 	state.setContents(&Delta{
 		PutNodes:      convertAll(message.Nodes, parseNode),
@@ -167,6 +173,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
 		UsesLogAppendTime:      l.Settings.UsesLogAppendTime,
 		LeaderZone:             l.Settings.LeaderZone,
+		Origin:                 l.Origin.toMessage(),
 	}
 	if !slices.Equal(l.Voters, l.InitialVoters) {
 		message.Voters = appendReplicaIDs(message.Voters, l.Voters)
@@ -197,6 +204,7 @@ func parseLog(message *catalogv1.Log) Log {
 		ShrinkTerm:     message.ShrinkTerm,
 		PartitionCount: int(message.PartitionCount),
 		Recoveries:     convertAll(message.Recoveries, parseRecovery),
+		Origin:         parseOrigin(message.Origin),
 		Settings: Settings{
 			RetentionBytes:    message.RetentionBytes,
 			RetentionAge:      time.Duration(message.RetentionAgeNanos),

@@ -22,7 +22,7 @@ type Condition struct {
 //   - a log or token that it names, or a node that hosts such a log;
 //   - a Kafka topic, if either side adds or deletes a partition of it;
 //   - any node, if delta changes a node or is a forced operation;
-//   - the cluster version, or the token of condition;
+//   - the cluster version, the object store, the lowest first offset, or the token of condition;
 //   - the room that delta needs below a limit.
 //
 // The logs that delta creates get the next free IDs.
@@ -77,7 +77,8 @@ func collectNames(nextLogID ids.LogID, deltas ...*Delta) deltaNames {
 		nodes: set[ids.NodeID]{}, hosts: set[ids.NodeID]{}, tokens: set[string]{},
 	}
 	for _, delta := range deltas {
-		names.changesAll = names.changesAll || delta.ClusterVersion != 0 || delta.CatalogRecovery != nil
+		names.changesAll = names.changesAll || delta.ClusterVersion != 0 || delta.CatalogRecovery != nil ||
+			delta.ObjectStore != "" || delta.MinFirstOffset != 0
 		for index := range delta.PutLogs {
 			log := &delta.PutLogs[index]
 			names.addLog(log, log.ID >= nextLogID)

@@ -13,6 +13,8 @@ type ReplicaSettings struct {
 	IsFromVersion3 bool
 	// MinOffset is Log.MinOffset.
 	MinOffset uint64
+	// HasObjectStore means that the catalog records an object store.
+	HasObjectStore bool
 }
 
 // SelectSettings returns the settings for a replica of log id, which s must contain, on a node that has saved s and
@@ -26,7 +28,7 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 	log := s.Log(id)
 	settings := ReplicaSettings{
 		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
-		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset,
+		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset, HasObjectStore: s.ObjectStore != "",
 	}
 	if log.SettingsHistoryID == s.HistoryID() {
 		settings.Revision.Version, settings.Revision.InheritedLimits = log.SettingsVersion, log.InheritedLimits

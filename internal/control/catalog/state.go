@@ -20,6 +20,8 @@ type State struct {
 	Version    uint64
 	NextNodeID ids.NodeID
 	NextLogID  ids.LogID
+	// ObjectStore is the identity of the store that has the cluster's backup, or empty.
+	ObjectStore string
 
 	clusterVersion ids.ClusterVersion
 	nodes          map[ids.NodeID]*Node
@@ -149,7 +151,7 @@ func (s *State) LogsOn(node ids.NodeID) []*Log {
 // IsSameFor reports whether s, which was derived from older, differs from it only in the entries of existing
 // user logs that node does not host. It may report false for equal states that were decoded separately.
 func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
-	return s.clusterVersion == older.clusterVersion &&
+	return s.clusterVersion == older.clusterVersion && s.ObjectStore == older.ObjectStore &&
 		s.NextLogID == older.NextLogID && s.logs.names.logCount == older.logs.names.logCount &&
 		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
 		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && slices.Equal(s.LogsOn(node), older.LogsOn(node))

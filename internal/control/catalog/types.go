@@ -148,6 +148,8 @@ type Log struct {
 	ShrinkTerm uint64
 	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
 	PartitionCount int
+	// Origin is nil unless the log was restored from a backup. It then has no InitialVoters.
+	Origin *Origin
 }
 
 // Replicas yields every replica that must exist: the voters, then the retiring replicas.

@@ -25,6 +25,8 @@ type Settings struct {
 	SegmentAge   time.Duration
 	// MinOffset is the lowest offset that new records may get.
 	MinOffset uint64
+	// IsBackedUp is sequencer.Policy.WaitsForUploads.
+	IsBackedUp bool
 	// IsFromVersion3 means that the catalog preceded ids.ClusterVersion4. It may lack a confirmed change that no entry of
 	// the log has, so it must not supply the upgrade entry.
 	IsFromVersion3 bool

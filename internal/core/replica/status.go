@@ -62,6 +62,8 @@ type Status struct {
 	Gaps sequencer.Gaps
 	// Settings are those that the log has committed, or the zero value until its present history has begun.
 	Settings sequencer.Settings
+	// UploadedOffset is the end of the records that the log knows to be in the object store.
+	UploadedOffset uint64
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
@@ -138,6 +140,7 @@ func (r *Replica) Status() Status {
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()
+		status.UploadedOffset = r.state.Uploads().GetEnd().Offset
 	}
 	if r.apply.isApplying {
 		status.ApplyBehind = r.host.Now() - r.apply.behindTime

@@ -80,6 +80,7 @@ func (s *logState) appendUpgradedFields(data []byte) []byte {
 	for _, gap := range s.history.gaps {
 		data = appendVarints(data, gap.Start, gap.End)
 	}
+	data = appendUploads(data, &s.uploads)
 	future := &s.producers.recordProducers.future
 	return s.keyFiles.encode(appendVarints(data, future.minID, future.maxID, future.maxTimestamp, future.salvagedID))
 }
@@ -94,6 +95,7 @@ func (s *logState) readUpgradedFields(d *stateDecoder) {
 	for range d.readCount(len(d.data)) {
 		s.history.gaps = append(s.history.gaps, Gap{Start: d.readUint(), End: d.readUint()})
 	}
+	s.uploads = d.readUploads()
 	s.producers.recordProducers.future = futureProducers{
 		isEnabled: true, minID: d.readUint(), maxID: d.readUint(), maxTimestamp: d.readUint(), salvagedID: d.readUint(),
 	}

@@ -24,6 +24,8 @@ type Policy struct {
 	// FirstStoredOffset is where the leader's records begin. It exceeds the state's first offset if a forced recovery has
 	// lost the entry of a committed trim that a snapshot's source had announced.
 	FirstStoredOffset uint64
+	// WaitsForUploads keeps retention from removing the records that no segment object has yet.
+	WaitsForUploads bool
 	// LastSearch is nil, or the result of an earlier Maintenance.Search.
 	LastSearch *TrimSearchResult
 }

@@ -47,6 +47,8 @@ const (
 	CommandSeal
 	// CommandFileKeys moves idempotency keys of an upgraded log to key files.
 	CommandFileKeys
+	// CommandRecordUploads records how far the object store has the log.
+	CommandRecordUploads
 	commandLimit
 )
 

@@ -50,6 +50,7 @@ type logState struct {
 	history       historyState
 	legacyKeys    legacyKeyConversion
 	keyFiles      keyFileState
+	uploads       Uploads
 }
 
 // NextOffset returns the offset that the next stored record gets.
@@ -174,6 +175,8 @@ func (s *logState) executeControl(term uint64, payload *Payload) {
 		s.sealSegment()
 	case command == CommandFileKeys:
 		s.executeFileKeys(payload)
+	case command == CommandRecordUploads:
+		s.recordUploads(payload)
 	}
 	s.expireKeyMarks()
 }

@@ -61,8 +61,8 @@ func (p *maintenancePlanner) planTrim(policy Policy) {
 		p.planTrimToMark(storedOffset)
 	case storedOffset > p.firstOffset:
 		p.plan = Maintenance{Command: CommandTrim, Operand: storedOffset}
-	case p.settings.Retention != Retention{} && trimLimit > p.firstOffset:
-		p.planRetention(trimLimit, policy.LastSearch)
+	case p.settings.Retention != Retention{} && p.limitToUploads(trimLimit, policy) > p.firstOffset:
+		p.planRetention(p.limitToUploads(trimLimit, policy), policy.LastSearch)
 	}
 }
 

@@ -433,6 +433,7 @@ func (s *Service) DescribeLog(
 		Settings: describeSettings(log.Settings, local.state.GetInheritedLimits(log), cmp.Or(view.leader, view.newest).GetLimits()),
 		Leader:   view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
 		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
+		UploadedOffset: view.newest.GetUploadedOffset(),
 	}
 	if !local.isConfirmed {
 		response.CatalogUnconfirmed = true

@@ -73,6 +73,10 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_GetNodeStatus_FullMethodName: requireMonitor,
 	weirv1.AdminService_ListNodes_FullMethodName:     requireMonitor,
 
+	weirv1.AdminService_GetBackupStatus_FullMethodName: requireMonitor,
+	weirv1.AdminService_VerifyBackup_FullMethodName:    requireAdmin,
+	weirv1.AdminService_Restore_FullMethodName:         requireAdmin,
+
 	weirv1.AdminService_MoveReplica_FullMethodName:      requireAdmin,
 	weirv1.AdminService_TransferLeader_FullMethodName:   requireAdmin,
 	weirv1.AdminService_RecoverLog_FullMethodName:       requireAdmin,
@@ -105,6 +109,9 @@ var readOnlyAdminMethods = map[string]bool{
 	weirv1.AdminService_ListNodes_FullMethodName:     true,
 	weirv1.AdminService_ListTokens_FullMethodName:    true,
 	weirv1.AdminService_ReadArchive_FullMethodName:   true,
+
+	weirv1.AdminService_GetBackupStatus_FullMethodName: true,
+	weirv1.AdminService_VerifyBackup_FullMethodName:    true,
 }
 
 var adminMethodPrefix = "/" + weirv1.AdminService_ServiceDesc.ServiceName + "/"

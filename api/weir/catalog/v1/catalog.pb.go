@@ -39,7 +39,9 @@ type State struct {
 	// The hashes of the tokens that were deleted at cluster version 2 or later.
 	RevokedTokens []string `protobuf:"bytes,10,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// Set from cluster version 4 on.
-	UsedOffsets   *UsedOffsets `protobuf:"bytes,20,opt,name=used_offsets,json=usedOffsets,proto3" json:"used_offsets,omitempty"`
+	UsedOffsets *UsedOffsets `protobuf:"bytes,20,opt,name=used_offsets,json=usedOffsets,proto3" json:"used_offsets,omitempty"`
+	// Set from cluster version 4 on.
+	ObjectStore   string `protobuf:"bytes,40,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *State) GetUsedOffsets() *UsedOffsets {
 	return nil
 }
 
+func (x *State) GetObjectStore() string {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return ""
+}
+
 type Delta struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Nonce           string                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -164,9 +173,13 @@ type Delta struct {
 	PutTombstones   []*Tombstone           `protobuf:"bytes,9,rep,name=put_tombstones,json=putTombstones,proto3" json:"put_tombstones,omitempty"`
 	CatalogRecovery *Recovery              `protobuf:"bytes,10,opt,name=catalog_recovery,json=catalogRecovery,proto3" json:"catalog_recovery,omitempty"`
 	// Set from cluster version 4 on.
-	EndOffsets    map[uint64]uint64 `protobuf:"bytes,20,rep,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndOffsets map[uint64]uint64 `protobuf:"bytes,20,rep,name=end_offsets,json=endOffsets,proto3" json:"end_offsets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set from cluster version 4 on.
+	ObjectStore string `protobuf:"bytes,40,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	// Set from cluster version 4 on.
+	MinFirstOffset uint64 `protobuf:"varint,41,opt,name=min_first_offset,json=minFirstOffset,proto3" json:"min_first_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -274,6 +287,20 @@ func (x *Delta) GetEndOffsets() map[uint64]uint64 {
 		return x.EndOffsets
 	}
 	return nil
+}
+
+func (x *Delta) GetObjectStore() string {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return ""
+}
+
+func (x *Delta) GetMinFirstOffset() uint64 {
+	if x != nil {
+		return x.MinFirstOffset
+	}
+	return 0
 }
 
 // Changes is the body of the file that holds the deltas since a node last saved a whole State.
@@ -503,6 +530,8 @@ type Log struct {
 	// Set from cluster version 4 on, during a loan.
 	HomeVoters    []uint64 `protobuf:"varint,21,rep,packed,name=home_voters,json=homeVoters,proto3" json:"home_voters,omitempty"`
 	DefersHistory bool     `protobuf:"varint,22,opt,name=defers_history,json=defersHistory,proto3" json:"defers_history,omitempty"`
+	// Set from cluster version 4 on.
+	Origin        *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +727,113 @@ func (x *Log) GetDefersHistory() bool {
 	return false
 }
 
+func (x *Log) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+type Origin struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoreUrl        string                 `protobuf:"bytes,1,opt,name=store_url,json=storeUrl,proto3" json:"store_url,omitempty"`
+	ClusterId       string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	LogId           uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	HistoryNonce    uint64                 `protobuf:"fixed64,4,opt,name=history_nonce,json=historyNonce,proto3" json:"history_nonce,omitempty"`
+	CheckpointIndex uint64                 `protobuf:"varint,5,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
+	EndByte         uint64                 `protobuf:"varint,6,opt,name=end_byte,json=endByte,proto3" json:"end_byte,omitempty"`
+	StateHash       uint64                 `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	Voters          []uint64               `protobuf:"varint,8,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Origin) GetStoreUrl() string {
+	if x != nil {
+		return x.StoreUrl
+	}
+	return ""
+}
+
+func (x *Origin) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Origin) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Origin) GetHistoryNonce() uint64 {
+	if x != nil {
+		return x.HistoryNonce
+	}
+	return 0
+}
+
+func (x *Origin) GetCheckpointIndex() uint64 {
+	if x != nil {
+		return x.CheckpointIndex
+	}
+	return 0
+}
+
+func (x *Origin) GetEndByte() uint64 {
+	if x != nil {
+		return x.EndByte
+	}
+	return 0
+}
+
+func (x *Origin) GetStateHash() uint64 {
+	if x != nil {
+		return x.StateHash
+	}
+	return 0
+}
+
+func (x *Origin) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type Recovery struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Offset                uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -719,7 +855,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +867,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +880,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Recovery) GetOffset() uint64 {
@@ -820,7 +956,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +968,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +981,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -874,7 +1010,7 @@ type UsedOffsets struct {
 
 func (x *UsedOffsets) Reset() {
 	*x = UsedOffsets{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1022,7 @@ func (x *UsedOffsets) String() string {
 func (*UsedOffsets) ProtoMessage() {}
 
 func (x *UsedOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1035,7 @@ func (x *UsedOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsedOffsets.ProtoReflect.Descriptor instead.
 func (*UsedOffsets) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsedOffsets) GetRecentNames() []*DeletedName {
@@ -941,7 +1077,7 @@ type DeletedName struct {
 
 func (x *DeletedName) Reset() {
 	*x = DeletedName{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1089,7 @@ func (x *DeletedName) String() string {
 func (*DeletedName) ProtoMessage() {}
 
 func (x *DeletedName) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1102,7 @@ func (x *DeletedName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedName.ProtoReflect.Descriptor instead.
 func (*DeletedName) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeletedName) GetHash() uint64 {
@@ -996,7 +1132,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1144,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[9]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1157,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{9}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Token) GetName() string {
@@ -1062,7 +1198,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1210,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[10]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1223,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{10}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetRight() string {
@@ -1108,7 +1244,7 @@ var File_weir_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xd6\x03\n" +
+	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xf9\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1125,7 +1261,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"tombstones\x12%\n" +
 	"\x0erevoked_tokens\x18\n" +
 	" \x03(\tR\rrevokedTokens\x12?\n" +
-	"\fused_offsets\x18\x14 \x01(\v2\x1c.weir.catalog.v1.UsedOffsetsR\vusedOffsets\"\xdc\x04\n" +
+	"\fused_offsets\x18\x14 \x01(\v2\x1c.weir.catalog.v1.UsedOffsetsR\vusedOffsets\x12!\n" +
+	"\fobject_store\x18( \x01(\tR\vobjectStore\"\xa9\x05\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x122\n" +
@@ -1141,7 +1278,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x10catalog_recovery\x18\n" +
 	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\x12G\n" +
 	"\vend_offsets\x18\x14 \x03(\v2&.weir.catalog.v1.Delta.EndOffsetsEntryR\n" +
-	"endOffsets\x1a=\n" +
+	"endOffsets\x12!\n" +
+	"\fobject_store\x18( \x01(\tR\vobjectStore\x12(\n" +
+	"\x10min_first_offset\x18) \x01(\x04R\x0eminFirstOffset\x1a=\n" +
 	"\x0fEndOffsetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x01\n" +
@@ -1163,7 +1302,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xe1\x06\n" +
+	" \x01(\tR\fkafkaAddress\"\x92\a\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1193,7 +1332,19 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vhome_voters\x18\x15 \x03(\x04R\n" +
 	"homeVoters\x12%\n" +
-	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\"\xb4\x02\n" +
+	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12/\n" +
+	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\"\xfd\x01\n" +
+	"\x06Origin\x12\x1b\n" +
+	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12#\n" +
+	"\rhistory_nonce\x18\x04 \x01(\x06R\fhistoryNonce\x12)\n" +
+	"\x10checkpoint_index\x18\x05 \x01(\x04R\x0fcheckpointIndex\x12\x19\n" +
+	"\bend_byte\x18\x06 \x01(\x04R\aendByte\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\a \x01(\x06R\tstateHash\x12\x16\n" +
+	"\x06voters\x18\b \x03(\x04R\x06voters\"\xb4\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -1237,41 +1388,43 @@ func file_weir_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_weir_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_weir_catalog_v1_catalog_proto_goTypes = []any{
 	(*State)(nil),       // 0: weir.catalog.v1.State
 	(*Delta)(nil),       // 1: weir.catalog.v1.Delta
 	(*Changes)(nil),     // 2: weir.catalog.v1.Changes
 	(*Node)(nil),        // 3: weir.catalog.v1.Node
 	(*Log)(nil),         // 4: weir.catalog.v1.Log
-	(*Recovery)(nil),    // 5: weir.catalog.v1.Recovery
-	(*Tombstone)(nil),   // 6: weir.catalog.v1.Tombstone
-	(*UsedOffsets)(nil), // 7: weir.catalog.v1.UsedOffsets
-	(*DeletedName)(nil), // 8: weir.catalog.v1.DeletedName
-	(*Token)(nil),       // 9: weir.catalog.v1.Token
-	(*Grant)(nil),       // 10: weir.catalog.v1.Grant
-	nil,                 // 11: weir.catalog.v1.Delta.EndOffsetsEntry
+	(*Origin)(nil),      // 5: weir.catalog.v1.Origin
+	(*Recovery)(nil),    // 6: weir.catalog.v1.Recovery
+	(*Tombstone)(nil),   // 7: weir.catalog.v1.Tombstone
+	(*UsedOffsets)(nil), // 8: weir.catalog.v1.UsedOffsets
+	(*DeletedName)(nil), // 9: weir.catalog.v1.DeletedName
+	(*Token)(nil),       // 10: weir.catalog.v1.Token
+	(*Grant)(nil),       // 11: weir.catalog.v1.Grant
+	nil,                 // 12: weir.catalog.v1.Delta.EndOffsetsEntry
 }
 var file_weir_catalog_v1_catalog_proto_depIdxs = []int32{
 	3,  // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
 	4,  // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
-	9,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
-	6,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
-	7,  // 4: weir.catalog.v1.State.used_offsets:type_name -> weir.catalog.v1.UsedOffsets
+	10, // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
+	7,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
+	8,  // 4: weir.catalog.v1.State.used_offsets:type_name -> weir.catalog.v1.UsedOffsets
 	3,  // 5: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
 	4,  // 6: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
-	9,  // 7: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
-	6,  // 8: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
-	5,  // 9: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
-	11, // 10: weir.catalog.v1.Delta.end_offsets:type_name -> weir.catalog.v1.Delta.EndOffsetsEntry
-	5,  // 11: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
-	8,  // 12: weir.catalog.v1.UsedOffsets.recent_names:type_name -> weir.catalog.v1.DeletedName
-	10, // 13: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 7: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
+	7,  // 8: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
+	6,  // 9: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
+	12, // 10: weir.catalog.v1.Delta.end_offsets:type_name -> weir.catalog.v1.Delta.EndOffsetsEntry
+	6,  // 11: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
+	5,  // 12: weir.catalog.v1.Log.origin:type_name -> weir.catalog.v1.Origin
+	9,  // 13: weir.catalog.v1.UsedOffsets.recent_names:type_name -> weir.catalog.v1.DeletedName
+	11, // 14: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_weir_catalog_v1_catalog_proto_init() }
@@ -1285,7 +1438,7 @@ func file_weir_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_catalog_v1_catalog_proto_rawDesc), len(file_weir_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package catalog
+
+// This file turns the entry of a log in a backup into that of a new log. See journal/backup.md.
+
+import (
+	"maps"
+	"slices"
+
+	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// Origin names the state from which a restored log starts. Each of Voters builds that state from the objects by itself.
+type Origin struct {
+	StoreURL string
+	// ClusterID, LogID and HistoryNonce name the stream in the backup.
+	ClusterID    string
+	LogID        ids.LogID
+	HistoryNonce uint64
+	// CheckpointIndex is that of an uploaded checkpoint, or 0. The frames after it, up to EndByte, are added to its state.
+	CheckpointIndex, EndByte uint64
+	// StateHash is that of the result, so that no two replicas start differently.
+	StateHash uint64
+	// Voters is the Raft configuration of that state.
+	Voters []ids.ReplicaID
+}
+
+// RestoreSource is what a backup has of one log.
+type RestoreSource struct {
+	// Log is the entry in the catalog of the backup.
+	Log *Log
+	// Origin lacks Voters. It is nil if the backup has no state of the log.
+	Origin *Origin
+	// NextOffset is the end of the restored records. MaxOffset is the highest offset that the source is known to have used
+	// or reserved, also after the restored time.
+	NextOffset, MaxOffset uint64
+}
+
+// RestoreLog returns placed, a new log that is to be committed on s, as the restored copy of source. The restore counts as a
+// forced recovery: the log continues above all offsets that its source can have used, and tells the consumers that hold one.
+func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
+	log := placed
+	log.Settings = source.Log.Settings
+	if log.Name == source.Log.Name {
+		log.PartitionCount = source.Log.PartitionCount
+	}
+	nonce := s.GenerateRecoveryNonce()
+	// The source may have skipped offsets after its last upload.
+	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)
+	resumeOffset = max(resumeOffset, s.usedOffsets.findFirstOffset(log.Name))
+	if source.Origin == nil {
+		log.FirstOffset = resumeOffset
+		return log
+	}
+	// The recoveries of the source name its replicas, so the new ones get later generations.
+	log.InitialVoters, log.Voters, log.NextGeneration = nil, nil, source.Log.NextGeneration
+	log = log.StartMove(placed.VoterNodes())
+	log.Moving, log.FirstOffset = false, source.Log.FirstOffset
+	log.Origin = new(*source.Origin)
+	log.Origin.Voters = log.Voters
+	log.Recoveries = append(slices.Clone(source.Log.Recoveries),
+		Recovery{Offset: source.NextOffset, ResumeOffset: resumeOffset, Nonce: nonce})
+	for index := range log.Recoveries {
+		log.Recoveries[index].Dropped = nil
+	}
+	return log
+}
+
+// ComputeUnusedOffset returns a Delta.MinFirstOffset for a cluster that succeeds that of s, which may have created logs of
+// any name after s.
+func (s *State) ComputeUnusedOffset() uint64 {
+	successor := &State{clusterVersion: ids.ClusterVersion4, usedOffsets: s.usedOffsets}
+	successor.skipLostOffsets(Recovery{Nonce: s.GenerateRecoveryNonce()}, s.Logs())
+	return successor.usedOffsets.commonOffset
+}
+
+// IsTokenKnown reports whether s has a token with the name or the secret of token, or has revoked that secret.
+func (s *State) IsTokenKnown(token *Token) bool {
+	return s.TokenByName(token.Name) != nil || s.tokensByHash[token.Hash] != nil || slices.Contains(s.revokedTokens, token.Hash)
+}
+
+// IsSameForBackup reports whether a restore gets the same from s as from older. They may differ in nodes and placement.
+func (s *State) IsSameForBackup(older *State) bool {
+	if s.HistoryID() != older.HistoryID() || s.NextLogID != older.NextLogID ||
+		!maps.EqualFunc(s.tokensByHash, older.tokensByHash, func(_, _ *Token) bool { return true }) {
+		return false
+	}
+	for id := range s.ListChangedLogs(older) {
+		a, b := s.Log(id), older.Log(id)
+		if a == nil || b == nil || a.Settings != b.Settings || a.Deleting != b.Deleting || a.ReplicaCount != b.ReplicaCount ||
+			a.PartitionCount != b.PartitionCount || len(a.Recoveries) != len(b.Recoveries) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *Origin) toMessage() *catalogv1.Origin {
+	if o == nil {
+		return nil
+	}
+	return &catalogv1.Origin{
+		StoreUrl: o.StoreURL, ClusterId: o.ClusterID, LogId: uint64(o.LogID), HistoryNonce: o.HistoryNonce,
+		CheckpointIndex: o.CheckpointIndex, EndByte: o.EndByte, StateHash: o.StateHash, Voters: convertIntegers[uint64](o.Voters),
+	}
+}
+
+func parseOrigin(message *catalogv1.Origin) *Origin {
+	if message == nil {
+		return nil
+	}
+	return &Origin{
+		StoreURL: message.StoreUrl, ClusterID: message.ClusterId, LogID: ids.LogID(message.LogId),
+		HistoryNonce: message.HistoryNonce, CheckpointIndex: message.CheckpointIndex, EndByte: message.EndByte,
+		StateHash: message.StateHash, Voters: convertIntegers[ids.ReplicaID](message.Voters),
+	}
+}
