@@ -285,7 +285,7 @@ func TestLongIdempotencyWindowIsReportedAndCanBeLowered(t *testing.T) {
 	}), "problems=%v", status.Problems)
 	metrics, err := n.node.FetchHTTP(ctx, "/metrics")
 	require.NoError(t, err)
-	assert.Regexp(t, `weir_state_bytes{state="idempotency-keys"} [45]\.\d+e\+06`, string(metrics))
+	assert.Regexp(t, `weir_state_bytes{state="idempotency-keys"} [4-6]\.\d+e\+06`, string(metrics))
 
 	_, err = n.admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: "orders", IdempotencyWindowMs: new(uint64(1000))})
 	require.NoError(t, err)

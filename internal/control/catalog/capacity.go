@@ -45,24 +45,18 @@ func (n *Node) checkCount(items string, count, limit int, alternative string) er
 // CheckCapacity returns an ErrPrecondition unless the nodes' memory limits allow addedLogCount more logs, and one
 // more replica on a node for each time that destinations names it.
 func (s *State) CheckCapacity(addedLogCount int, destinations []ids.NodeID) error {
-	presentCounts := map[ids.NodeID]int{}
 	addedCounts := map[ids.NodeID]int{}
-	for _, log := range s.Logs() {
-		for _, voter := range log.Voters {
-			presentCounts[voter.Node()]++
-		}
-	}
 	for _, id := range destinations {
 		addedCounts[id]++
 	}
 	var err error
 	for _, node := range s.Nodes() {
 		if err == nil && addedCounts[node.ID] > 0 {
-			err = node.CheckReplicaCount(presentCounts[node.ID] + addedCounts[node.ID])
+			err = node.CheckReplicaCount(s.CountVotersOn(node.ID) + addedCounts[node.ID])
 		}
 		if err == nil && addedLogCount > 0 && !node.IsLeaving() {
 			logLimit := node.divideMemoryLimit(budget.BytesPerLog)
-			err = node.checkCount("logs in its cluster", len(s.Logs())+addedLogCount, logLimit, "delete logs")
+			err = node.checkCount("logs in its cluster", s.CountLogs()+addedLogCount, logLimit, "delete logs")
 		}
 	}
 	return err
@@ -71,11 +65,8 @@ func (s *State) CheckCapacity(addedLogCount int, destinations []ids.NodeID) erro
 // CheckTotalCapacity returns an ErrPrecondition unless the nodes that stay, except leavingNode, can together hold
 // the requested replicas of all logs and addedCount more. It is for the changes that the controller places.
 func (s *State) CheckTotalCapacity(addedCount int, leavingNode ids.NodeID) error {
-	replicaCount := addedCount
+	replicaCount := s.logs.requestedReplicaCount + addedCount
 	limit := 0
-	for _, log := range s.Logs() {
-		replicaCount += log.ReplicaCount
-	}
 	for _, node := range s.Nodes() {
 		if !node.IsLeaving() && node.ID != leavingNode {
 			limit += node.ComputeReplicaLimit()

@@ -53,12 +53,15 @@ func (s *State) Encode() []byte {
 }
 
 // DecodeState is the inverse of State.Encode.
-func DecodeState(data []byte) (*State, error) {
+func DecodeState(data []byte) (*State, error) { return (&State{}).DecodeSuccessor(data) }
+
+// DecodeSuccessor is DecodeState whose result shares the memory of each log that is equal in s.
+func (s *State) DecodeSuccessor(data []byte) (*State, error) {
 	version, body, err := splitHeader(data)
 	if err != nil {
 		return nil, err
 	}
-	decodeBody := decodeStateMessage
+	decodeBody := s.decodeStateMessage
 	if version == firstFormatVersion {
 		decodeBody = decodeFormat1State
 	}
@@ -72,12 +75,17 @@ func DecodeState(data []byte) (*State, error) {
 	return state, nil
 }
 
-func decodeStateMessage(body []byte) (*State, error) {
-	message := &catalogv1.State{}
-	if err := decodeMessage(body, message); err != nil {
+func (s *State) decodeStateMessage(body []byte) (*State, error) {
+	var logs logTable
+	otherFields, err := decodeLogs(body, &logs, s)
+	if err != nil {
 		return nil, err
 	}
-	return parseState(message), nil
+	message := &catalogv1.State{}
+	if err := decodeMessage(otherFields, message); err != nil {
+		return nil, err
+	}
+	return parseState(message, logs), nil
 }
 
 // bodyMessage is a state or a delta in format 2.

@@ -98,7 +98,6 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)
 	}
-	logs.maybeRebuildNames()
 	for _, hash := range delta.DeleteTokens {
 		delete(s.tokensByHash, hash)
 	}

@@ -5,8 +5,6 @@ import (
 	"time"
 	"unique"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -73,24 +71,10 @@ func (s *State) toMessage() *catalogv1.State {
 	}
 }
 
-// appendLogs appends the field logs to an encoded catalogv1.State. It reuses one message, because those of a large
-// catalog would take eight times the memory of their encoding.
-func (s *State) appendLogs(data []byte) []byte {
-	const typicalLogBytes = 48
-	number := (&catalogv1.State{}).ProtoReflect().Descriptor().Fields().ByName("logs").Number()
-	data = slices.Grow(data, len(s.AllLogs())*typicalLogBytes)
-	message := &catalogv1.Log{}
-	for _, log := range s.AllLogs() {
-		log.fillMessage(message)
-		data = protowire.AppendTag(data, number, protowire.BytesType)
-		data = protowire.AppendVarint(data, uint64(message.SizeVT()))
-		data = appendMessage(data, message)
-	}
-	return data
-}
-
-func parseState(message *catalogv1.State) *State {
+// parseState takes a message without logs, which are in logs.
+func parseState(message *catalogv1.State, logs logTable) *State {
 	state := &State{
+		logs:           logs,
 		ClusterID:      message.ClusterId,
 		Version:        message.Version,
 		clusterVersion: ids.ClusterVersion(message.ClusterVersion),
@@ -100,7 +84,6 @@ func parseState(message *catalogv1.State) *State {
 	}
 	state.setContents(&Delta{
 		PutNodes:      convertAll(message.Nodes, parseNode),
-		PutLogs:       convertAll(message.Logs, parseLog),
 		PutTokens:     convertAll(message.Tokens, parseToken),
 		PutTombstones: convertAll(message.Tombstones, parseTombstone),
 		DeleteTokens:  message.RevokedTokens,

@@ -18,9 +18,11 @@ type logPage [logsPerPage]*Log
 // every node of a large cluster can follow a stream of moves at little cost.
 type logTable struct {
 	pages map[ids.LogID]*logPage
-	names nameIndex
-	// idsByNode has the sorted IDs of the logs of which each node hosts a replica.
-	idsByNode map[ids.NodeID][]ids.LogID
+	// names is nil until the first user log.
+	names  *nameIndex
+	byNode map[ids.NodeID]*nodeLogs
+	// These cover the user logs: their number, that of those with Deleting, and the sum of their ReplicaCount.
+	logCount, deletingCount, requestedReplicaCount int
 }
 
 func (t *logTable) getLog(id ids.LogID) *Log {
@@ -31,7 +33,7 @@ func (t *logTable) getLog(id ids.LogID) *Log {
 }
 
 func (t *logTable) listLogs() []*Log {
-	logs := make([]*Log, 0, t.names.logCount+1)
+	logs := make([]*Log, 0, t.logCount+1)
 	for _, number := range slices.Sorted(maps.Keys(t.pages)) {
 		for _, log := range t.pages[number] {
 			if log != nil {
@@ -43,19 +45,26 @@ func (t *logTable) listLogs() []*Log {
 }
 
 // ListChangedLogs yields, in any order, the IDs of the logs that were put or deleted between older and s. It skips the
-// pages that they share. States that were decoded separately share none, and differ in every log.
+// pages that they share. States that were decoded separately may differ in every log.
 func (s *State) ListChangedLogs(older *State) iter.Seq[ids.LogID] {
 	return func(yield func(ids.LogID) bool) {
-		numbers := cloneMap(s.logs.pages)
-		maps.Copy(numbers, older.logs.pages)
 		emptyPage := &logPage{}
-		for number := range numbers {
-			page := cmp.Or(s.logs.pages[number], emptyPage)
-			olderPage := cmp.Or(older.logs.pages[number], emptyPage)
+		comparePages := func(number ids.LogID, page, olderPage *logPage) bool {
 			for index := ids.LogID(0); page != olderPage && index < logsPerPage; index++ {
 				if page[index] != olderPage[index] && !yield(number*logsPerPage+index) {
-					return
+					return false
 				}
+			}
+			return true
+		}
+		for number, page := range s.logs.pages {
+			if !comparePages(number, page, cmp.Or(older.logs.pages[number], emptyPage)) {
+				return
+			}
+		}
+		for number, olderPage := range older.logs.pages {
+			if s.logs.pages[number] == nil && !comparePages(number, emptyPage, olderPage) {
+				return
 			}
 		}
 	}
@@ -65,18 +74,22 @@ func (s *State) ListChangedLogs(older *State) iter.Seq[ids.LogID] {
 type logTableEditor struct {
 	*logTable
 	ownedPages map[ids.LogID]bool
-	ownedNodes map[ids.NodeID]bool
-	ownsNames  bool
+	ownedNodes map[ids.NodeID]*editedNodeLogs
+	// ownedNames is nil until the editor has copied names, and then tells which shards it has copied too.
+	ownedNames *[nameShardCount]bool
 }
 
 func newLogTableEditor(table *logTable) *logTableEditor {
-	table.pages, table.idsByNode = cloneMap(table.pages), cloneMap(table.idsByNode)
-	return &logTableEditor{logTable: table, ownedPages: map[ids.LogID]bool{}, ownedNodes: map[ids.NodeID]bool{}}
+	table.pages, table.byNode = cloneMap(table.pages), cloneMap(table.byNode)
+	return &logTableEditor{logTable: table, ownedPages: map[ids.LogID]bool{}, ownedNodes: map[ids.NodeID]*editedNodeLogs{}}
 }
 
 // setLog inserts or replaces the log with the given ID, or deletes it if log is nil.
 func (e *logTableEditor) setLog(id ids.LogID, log *Log) {
 	previous := e.getLog(id)
+	if id != ids.CatalogLog && (previous == nil || log == nil || previous.Name != log.Name) {
+		e.updateName(previous, log)
+	}
 	number := id / logsPerPage
 	if shared := e.pages[number]; shared == nil {
 		e.pages[number] = &logPage{}
@@ -88,37 +101,18 @@ func (e *logTableEditor) setLog(id ids.LogID, log *Log) {
 	if log == nil && *e.pages[number] == (logPage{}) {
 		delete(e.pages, number)
 	}
-	if id != ids.CatalogLog && (previous == nil || log == nil || previous.Name != log.Name) {
-		e.updateName(previous, log)
-	}
-	if previous != nil {
-		for replica := range previous.Replicas() {
-			e.setHosted(replica.Node(), id, log != nil && log.ReplicaOn(replica.Node()) != 0)
-		}
-	}
-	if log != nil {
-		for replica := range log.Replicas() {
-			e.setHosted(replica.Node(), id, true)
-		}
-	}
+	e.countLog(previous, -1)
+	e.countLog(log, 1)
+	e.updateNodes(previous, log)
 }
 
-func (e *logTableEditor) setHosted(node ids.NodeID, id ids.LogID, isHosted bool) {
-	hosted := e.idsByNode[node]
-	index, wasHosted := slices.BinarySearch(hosted, id)
-	if wasHosted == isHosted {
+func (e *logTableEditor) countLog(log *Log, increment int) {
+	if log == nil || log.ID == ids.CatalogLog {
 		return
 	}
-	if !e.ownedNodes[node] {
-		hosted = slices.Clone(hosted)
-		e.ownedNodes[node] = true
-	}
-	switch {
-	case isHosted:
-		e.idsByNode[node] = slices.Insert(hosted, index, id)
-	case len(hosted) > 1:
-		e.idsByNode[node] = slices.Delete(hosted, index, index+1)
-	default:
-		delete(e.idsByNode, node)
+	e.logCount += increment
+	e.requestedReplicaCount += increment * log.ReplicaCount
+	if log.Deleting {
+		e.deletingCount += increment
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"testing/quick"
 
@@ -61,9 +62,81 @@ func TestEveryVersionKeepsItsIndexes(t *testing.T) {
 			for node := range ids.NodeID(nodeCount + 2) {
 				expected := slices.DeleteFunc(slices.Clone(state.AllLogs()), func(log *Log) bool { return log.ReplicaOn(node) == 0 })
 				require.Equal(t, expected, state.LogsOn(node))
+				requireNodeCounts(t, state, node, expected)
 			}
+			requireCopysets(t, state)
 		}
 	}
+}
+
+func requireNodeCounts(t *testing.T, state *State, node ids.NodeID, hosted []*Log) {
+	peers := map[ids.NodeID]bool{}
+	replicaCount, voterCount := 0, 0
+	for _, log := range hosted {
+		for replica := range log.Replicas() {
+			peers[replica.Node()] = true
+		}
+		if log.ID != ids.CatalogLog {
+			replicaCount++
+		}
+		if log.ID != ids.CatalogLog && slices.Contains(log.VoterNodes(), node) {
+			voterCount++
+		}
+	}
+	delete(peers, node)
+	require.Equal(t, peers, state.ListPeers(node))
+	require.Equal(t, replicaCount, state.CountReplicasOn(node))
+	require.Equal(t, voterCount, state.CountVotersOn(node))
+}
+
+func requireCopysets(t *testing.T, state *State) {
+	expected, actual := map[string]int{}, map[string]int{}
+	for _, log := range state.AllLogs() {
+		nodes := log.VoterNodes()
+		slices.Sort(nodes[1:])
+		expected[fmt.Sprint(nodes)]++
+	}
+	for copyset := range state.ListCopysets() {
+		actual[fmt.Sprint(copyset.Nodes)] = copyset.LogCount
+	}
+	require.Equal(t, expected, actual)
+	require.Equal(t, 3*len(state.Logs()), state.logs.requestedReplicaCount)
+}
+
+func createLargeState(logCount ids.NodeID) *State {
+	var delta Delta
+	for i := range logCount {
+		nodes := []ids.NodeID{i%1000 + 1, (i+1)%1000 + 1, (i+2)%1000 + 1}
+		delta.PutLogs = append(delta.PutLogs, NewLog(ids.LogID(i+2), fmt.Sprint("bench-", i), nodes))
+	}
+	return NewState("cluster", Node{Name: "n1"}).Apply(&delta)
+}
+
+func TestDecodedSuccessorSharesTheUnchangedLogs(t *testing.T) {
+	older := createLargeState(1000)
+	newer := older.Apply(&Delta{PutLogs: []Log{older.Log(7).StartMove([]ids.NodeID{1, 2, 4})}, DeleteLogs: []ids.LogID{9}})
+	decoded, err := older.DecodeSuccessor(newer.Encode())
+	require.NoError(t, err)
+	require.Equal(t, newer.Encode(), decoded.Encode())
+	require.ElementsMatch(t, []ids.LogID{7, 9}, slices.Collect(decoded.ListChangedLogs(older)))
+}
+
+func TestPagesByNameCoverEveryMatchingLogOnce(t *testing.T) {
+	state := createLargeState(5000)
+	var expected, actual []string
+	for _, log := range state.Logs() {
+		if strings.HasPrefix(log.Name, "bench-1") {
+			expected = append(expected, log.Name)
+		}
+	}
+	slices.Sort(expected)
+	for page := state.ListLogsByName("bench-1", "", 30); len(page) > 0; page = state.ListLogsByName("bench-1", actual[len(actual)-1], 30) {
+		require.Len(t, page, min(30, len(expected)-len(actual)))
+		for _, log := range page {
+			actual = append(actual, log.Name)
+		}
+	}
+	require.Equal(t, expected, actual)
 }
 
 func TestOnlyChangesOfOtherNodesLogsLeaveAStateTheSame(t *testing.T) {
@@ -72,6 +145,11 @@ func TestOnlyChangesOfOtherNodesLogsLeaveAStateTheSame(t *testing.T) {
 	require.True(t, moved.IsSameFor(5, before))
 	require.False(t, moved.IsSameFor(3, before))
 	require.False(t, moved.IsSameFor(4, before))
+	created := before.Apply(&Delta{PutLogs: []Log{NewLog(before.NextLogID, "created", []ids.NodeID{4})}})
+	require.True(t, created.IsSameFor(5, before))
+	require.False(t, created.IsSameFor(4, before))
+	require.True(t, created.HasOnlyCreationsSince(before))
+	require.False(t, moved.HasOnlyCreationsSince(before))
 	for _, delta := range []Delta{
 		{DeleteLogs: []ids.LogID{2}},
 		{DeleteLogs: []ids.LogID{2}, PutLogs: []Log{NewLog(3, "payments", []ids.NodeID{1})}},
@@ -102,12 +180,7 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 
 // BenchmarkLargeCatalog times what every node does for one version of a catalog of 100,000 logs on 1,000 nodes.
 func BenchmarkLargeCatalog(b *testing.B) {
-	var delta Delta
-	for i := range ids.NodeID(100_000) {
-		delta.PutLogs = append(delta.PutLogs, NewLog(ids.LogID(i+2), fmt.Sprint("bench-",
-			i), []ids.NodeID{i%1000 + 1, (i+1)%1000 + 1, (i+2)%1000 + 1}))
-	}
-	state := NewState("cluster", Node{Name: "n1"}).Apply(&delta)
+	state := createLargeState(100_000)
 	encoded := state.Encode()
 	b.Run("move", func(b *testing.B) {
 		for b.Loop() {
@@ -125,6 +198,7 @@ func BenchmarkLargeCatalog(b *testing.B) {
 		}
 	})
 	b.Run("decode", func(b *testing.B) {
+		b.ReportAllocs()
 		for b.Loop() {
 			_, err := DecodeState(encoded)
 			require.NoError(b, err)

@@ -28,7 +28,7 @@ func TestEachVersionFindsItsOwnLogOfAReusedName(t *testing.T) {
 		for _, log := range state.Logs() {
 			expected[log.Name] = log
 		}
-		require.Len(t, expected, state.logs.names.logCount)
+		require.Len(t, expected, state.CountLogs())
 		require.Nil(t, state.LogByName(CatalogLogName))
 		for number := range nameCount {
 			name := fmt.Sprint(number)

@@ -139,34 +139,29 @@ func (s *State) Logs() []*Log {
 	return logs
 }
 
-// LogsOn returns the logs of which node hosts a replica, in ID order. They may include the catalog's own.
-func (s *State) LogsOn(node ids.NodeID) []*Log {
-	logs := make([]*Log, len(s.logs.idsByNode[node]))
-	for i, id := range s.logs.idsByNode[node] {
-		logs[i] = s.Log(id)
-	}
-	return logs
-}
+// CountLogs returns the number of user logs.
+func (s *State) CountLogs() int { return s.logs.logCount }
 
-// IsSameFor reports whether s, which was derived from older, differs from it only in the entries of existing
-// user logs that node does not host. It may report false for equal states that were decoded separately.
+// HasDeletingLogs reports whether any user log has Deleting.
+func (s *State) HasDeletingLogs() bool { return s.logs.deletingCount > 0 }
+
+// IsSameFor reports whether s, which was derived from older, differs from it only by the creation or change of user
+// logs that node does not host. It may report false for equal states that were decoded separately.
 func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
 	return s.clusterVersion == older.clusterVersion && s.ObjectStore == older.ObjectStore &&
-		s.NextLogID == older.NextLogID && s.logs.names.logCount == older.logs.names.logCount &&
+		s.CountLogs()-older.CountLogs() == int(s.NextLogID-older.NextLogID) &&
 		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
-		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && slices.Equal(s.LogsOn(node), older.LogsOn(node))
+		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && s.logs.byNode[node] == older.logs.byNode[node]
 }
 
-// ListPeers returns the set of nodes that share a log with node.
-func (s *State) ListPeers(node ids.NodeID) map[ids.NodeID]bool {
-	peers := map[ids.NodeID]bool{}
-	for _, log := range s.LogsOn(node) {
-		for replica := range log.Replicas() {
-			peers[replica.Node()] = true
+// HasOnlyCreationsSince reports whether s, which was derived from older, has the same nodes and only more logs.
+func (s *State) HasOnlyCreationsSince(older *State) bool {
+	for id := range s.ListChangedLogs(older) {
+		if older.Log(id) != nil {
+			return false
 		}
 	}
-	delete(peers, node)
-	return peers
+	return s.clusterVersion == older.clusterVersion && maps.Equal(s.nodes, older.nodes)
 }
 
 // IsLogDeleted reports whether the log was or is being deleted, as opposed to existing or being newer than s.

@@ -10,14 +10,17 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
-// maxHistoryBytes bounds the recent deltas that a node keeps for others. Beyond them it sends the whole state.
-const maxHistoryBytes = 4 << 20
+// minHistoryBytes of recent deltas are kept for other nodes, or half the size of a larger state, so that they outlast its
+// transfer. Beyond them a node sends the whole state.
+const minHistoryBytes = 4 << 20
 
 // Cache holds the newest known catalog in memory. Its position never decreases.
 type Cache struct {
 	state atomic.Pointer[catalog.State]
-	// Changed is broadcast after each change of State.
-	Changed wakeup.Signal
+	// Changed is broadcast after each change of State, and by ReportLocalEvent.
+	Changed         wakeup.Signal
+	localEventCount atomic.Uint64
+	encodings       encodings
 	// preUpgrade is the last state before a rise of the cluster version, until DurableCopy has saved it.
 	preUpgrade atomic.Pointer[catalog.State]
 
@@ -38,6 +41,15 @@ func NewCache() *Cache {
 
 // State returns the newest catalog, without locking. It is never nil.
 func (c *Cache) State() *catalog.State { return c.state.Load() }
+
+// ReportLocalEvent tells the waiters of Changed that something else than State has changed what this node must do.
+func (c *Cache) ReportLocalEvent() {
+	c.localEventCount.Add(1)
+	c.Changed.Broadcast()
+}
+
+// CountLocalEvents returns the number of calls of ReportLocalEvent.
+func (c *Cache) CountLocalEvents() uint64 { return c.localEventCount.Load() }
 
 // InstallState adopts state unless the cache is at least as new.
 func (c *Cache) InstallState(state *catalog.State) {
@@ -94,7 +106,7 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 		c.history = append(c.history, slices.Clone(data))
 		c.historyBytes += len(data)
 	}
-	for c.historyBytes > maxHistoryBytes {
+	for c.historyBytes > max(minHistoryBytes, next.CountLogs()*catalog.TypicalLogBytes/2) {
 		c.historyBytes -= len(c.history[0])
 		c.history[0], c.history = nil, c.history[1:]
 	}
@@ -121,7 +133,7 @@ func (c *Cache) ApplyChanges(base catalog.Position, changes *clusterv1.FetchCata
 	if len(changes.State) == 0 {
 		return c.ApplyDeltas(base, changes.Deltas)
 	}
-	state, err := catalog.DecodeState(changes.State)
+	state, err := c.State().DecodeSuccessor(changes.State)
 	if err == nil {
 		c.InstallState(state)
 	}
@@ -150,6 +162,14 @@ func (c *Cache) ListDeltasSince(base catalog.Position) (*catalog.State, []*catal
 	}
 	deltas, err := catalog.DecodeDeltas(encoded)
 	return state, deltas, err
+}
+
+// hasDeltasSince reports whether the cache is at base, or has the deltas that lead from there to its state.
+func (c *Cache) hasDeltasSince(base catalog.Position) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := c.State().Position()
+	return base.HistoryID == current.HistoryID && base.Version+uint64(len(c.history)) >= current.Version
 }
 
 // listDeltas returns the encoded deltas that lead from base to a later target, or nil if the cache lacks any of them.

@@ -42,10 +42,10 @@ func TestCacheSendsTheWholeStateBeyondItsHistory(t *testing.T) {
 	follower := newTestCache()
 	for version := range uint64(5) {
 		require.NoError(t, source.ApplyDeltas(catalog.Position{Version: version}, [][]byte{
-			encodeTokenDelta(strings.Repeat("x", maxHistoryBytes/4)),
+			encodeTokenDelta(strings.Repeat("x", minHistoryBytes/4)),
 		}))
 	}
-	require.LessOrEqual(t, source.historyBytes, maxHistoryBytes)
+	require.LessOrEqual(t, source.historyBytes, minHistoryBytes)
 	changes := source.GetChanges(catalog.Position{Version: 0})
 	require.Empty(t, changes.Deltas)
 	require.NoError(t, follower.ApplyChanges(catalog.Position{Version: 0}, changes))

@@ -65,19 +65,11 @@ func (c *Client) FetchCatalog(
 
 // FetchChanges updates the cache from the node of client.
 func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clusterv1.FetchCatalogRequest_Mode) error {
-	base := c.config.Cache.State().Position()
-	changes, err := client.FetchCatalog(ctx,
-		&clusterv1.FetchCatalogRequest{
-			Recipient: client.NewRecipient(base.HistoryID), Version: base.Version, Mode: mode,
-			MaxClusterVersion: uint32(ids.MaxClusterVersion),
-		})
-	if err != nil {
-		return err
+	leader, err := c.Fetcher.Fetch(ctx, client, mode)
+	if err == nil && mode == clusterv1.FetchCatalogRequest_MODE_RELAY {
+		c.LeaderHint.Store(uint32(leader))
 	}
-	if mode == clusterv1.FetchCatalogRequest_MODE_RELAY {
-		c.LeaderHint.Store(changes.LeaderNodeId)
-	}
-	return c.config.Cache.ApplyChanges(base, changes)
+	return err
 }
 
 // UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that includes it.

@@ -41,6 +41,8 @@ type Config struct {
 // Client reads and changes the catalog through its leader. It is safe for concurrent use.
 type Client struct {
 	config Config
+	// Fetcher updates config.Cache.
+	Fetcher Fetcher
 	// LeaderHint is the ids.NodeID of the presumed leader, or 0.
 	LeaderHint atomic.Uint32
 	// updateSlot serialises this node's catalog updates, and syncSlot its linearizable fetches.
@@ -51,5 +53,8 @@ type Client struct {
 
 // NewClient returns a Client.
 func NewClient(config Config) *Client {
-	return &Client{config: config, updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1)}
+	return &Client{
+		config: config, Fetcher: Fetcher{Cache: config.Cache},
+		updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
+	}
 }

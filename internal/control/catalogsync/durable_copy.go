@@ -11,8 +11,12 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
-// changesDivisor limits the blocks of the file of changes to this fraction of the whole catalog's size.
-const changesDivisor = 4
+const (
+	// changesDivisor limits the blocks of the file of changes to this fraction of the whole catalog's size.
+	changesDivisor = 4
+	// Each save writes all changes again. Once those writes add up to rewriteFactor whole catalogs, the next one is whole.
+	rewriteFactor = 16
+)
 
 // DurableCopy is a node's catalog on disk: a whole state, and the deltas since in a second file. Each file is replaced
 // atomically, so the loss of either leaves an earlier version. It is goroutine-safe.
@@ -26,6 +30,8 @@ type DurableCopy struct {
 	// base is the position of the whole state on disk, and baseBytes its size. If baseBytes is 0, base is unknown.
 	base      catalog.Position
 	baseBytes int64
+	// writtenChangesBytes is the sum of the sizes of the files of changes since base.
+	writtenChangesBytes int64
 	// loadedPreUpgrade caches the result of LoadPreUpgradeState.
 	loadedPreUpgrade *catalog.State
 }
@@ -44,11 +50,12 @@ func (d *DurableCopy) Save(state *catalog.State) error {
 	}
 	if deltas := d.Cache.listDeltas(d.base, state.Position()); deltas != nil {
 		changes := state.EncodeChanges(d.base, deltas)
-		if vfs.AlignUp(int64(len(changes))) <= d.baseBytes/changesDivisor {
+		d.writtenChangesBytes += int64(len(changes))
+		if vfs.AlignUp(int64(len(changes))) <= d.baseBytes/changesDivisor && d.writtenChangesBytes <= rewriteFactor*d.baseBytes {
 			return d.Directory.SaveCatalogChanges(changes)
 		}
 	}
-	d.baseBytes = 0
+	d.baseBytes, d.writtenChangesBytes = 0, 0
 	encoded := state.Encode()
 	if err := d.Directory.SaveCatalog(encoded); err != nil {
 		return err
@@ -87,17 +94,17 @@ func (d *DurableCopy) LoadPreUpgradeState() (state *catalog.State, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.loadedPreUpgrade == nil {
-		d.loadedPreUpgrade, err = decodeCatalog(d.Directory.LoadPreUpgradeCatalog())
+		d.loadedPreUpgrade, err = d.decodeCatalog(d.Directory.LoadPreUpgradeCatalog())
 	}
 	return d.loadedPreUpgrade, err
 }
 
 func (d *DurableCopy) loadBase() (*catalog.State, error) {
-	state, err := decodeCatalog(d.Directory.LoadCatalog())
+	state, err := d.decodeCatalog(d.Directory.LoadCatalog())
 	if !IsDamageError(err) {
 		return state, err
 	}
-	previous, previousErr := decodeCatalog(d.Directory.LoadPreviousCatalog())
+	previous, previousErr := d.decodeCatalog(d.Directory.LoadPreviousCatalog())
 	if previousErr != nil {
 		return nil, err
 	}
@@ -105,11 +112,11 @@ func (d *DurableCopy) loadBase() (*catalog.State, error) {
 	return previous, d.Directory.RestorePreviousCatalog()
 }
 
-func decodeCatalog(data []byte, readErr error) (*catalog.State, error) {
+func (d *DurableCopy) decodeCatalog(data []byte, readErr error) (*catalog.State, error) {
 	if readErr != nil {
 		return nil, readErr
 	}
-	return catalog.DecodeState(data)
+	return d.Cache.State().DecodeSuccessor(data)
 }
 
 // IsDamageError reports whether an error of Load means that a file is missing, corrupt or unreadable.

@@ -36,7 +36,7 @@ func createLogs(t *testing.T, cache *Cache, count ids.LogID) *catalog.State {
 
 func requireLoaded(t *testing.T, d *DurableCopy, expected *catalog.State) {
 	t.Helper()
-	actual, err := (&DurableCopy{Directory: d.Directory, Logger: d.Logger}).Load()
+	actual, err := (&DurableCopy{Directory: d.Directory, Cache: NewCache(), Logger: d.Logger}).Load()
 	require.NoError(t, err)
 	require.Equal(t, expected.Position(), actual.Position())
 	require.Equal(t, expected.Encode(), actual.Encode())

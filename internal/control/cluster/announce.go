@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
-	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -21,11 +19,11 @@ const lookupTimeout = 2 * catalogsync.AttemptTimeout
 // repeatJoin records this member's attributes and adopts the catalog of the answer. It reaches the cluster
 // through the join addresses even if every address in the local copy is outdated.
 func (s *session) repeatJoin(ctx context.Context) error {
-	response, err := s.member.RequestJoin(ctx)
+	admission, err := s.member.RequestJoin(ctx)
 	if err != nil {
 		return err
 	}
-	return s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: response.State})
+	return admission.CopyCatalog(ctx, &s.Fetcher)
 }
 
 // checkDuplicate fails if another process runs as this node at its recorded address. The peers would prove each of the

@@ -14,6 +14,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -81,17 +82,21 @@ func (c *Cluster) fetchCopy(ctx context.Context, address string) (ids.NodeID, er
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	// The request is for all changes since version 0, because a node that does not lead fails if it has none.
 	request := &clusterv1.FetchCatalogRequest{
 		Recipient: &clusterv1.Recipient{ClusterId: identity.ClusterId}, MaxClusterVersion: uint32(ids.MaxClusterVersion),
+		PageBytes: catalogsync.FirstPageBytes,
 	}
-	changes, err := clusterv1.NewClusterServiceClient(connection).FetchCatalog(ctx, request)
+	client := catalogsync.NodeClient{ClusterServiceClient: clusterv1.NewClusterServiceClient(connection), Recipient: request.Recipient}
+	changes, err := client.FetchCatalog(callCtx, request)
 	if status.Code(err) == codes.NotFound {
 		return 0, nil
 	}
-	if err == nil {
+	if newest := changes.GetNewestPosition(); newest != nil {
+		err = c.Fetcher.FetchUntil(ctx, client, catalogsync.ParsePosition(newest))
+	} else if err == nil {
 		err = c.catalog.ApplyChanges(catalog.Position{}, changes)
 	}
 	if err != nil {
@@ -99,4 +104,16 @@ func (c *Cluster) fetchCopy(ctx context.Context, address string) (ids.NodeID, er
 			catalog.ErrPrecondition, identity.Name, status.Convert(err).Message())
 	}
 	return ids.NodeID(identity.NodeId), nil
+}
+
+// fetchFromAddress adopts the newer catalog of the node at address, which the local copy may not have.
+func (c *Cluster) fetchFromAddress(ctx context.Context, address string) error {
+	connection, err := c.connections.Connect(address)
+	if err != nil {
+		return err
+	}
+	return c.FetchChanges(ctx, catalogsync.NodeClient{
+		ClusterServiceClient: clusterv1.NewClusterServiceClient(connection),
+		Recipient:            &clusterv1.Recipient{ClusterId: c.Catalog().ClusterID},
+	}, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 }

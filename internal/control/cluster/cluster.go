@@ -84,6 +84,7 @@ type Cluster struct {
 
 	// announcedNodes maps a node ID to an announcement of addresses that the catalog does not have yet.
 	announcedNodes sync.Map
+	silentHosts    silentHosts
 
 	// isWaitingAfterRestore is true while checkSoleVoters waits. Clearing it ends the wait.
 	isWaitingAfterRestore atomic.Bool

@@ -30,7 +30,7 @@ func (s *session) collectSupersededReplicas() {
 	}
 	s.supersededStatuses.Store(&statuses)
 	if len(statuses) > 0 {
-		s.catalog.Changed.Broadcast()
+		s.catalog.ReportLocalEvent()
 	}
 }
 

@@ -44,6 +44,7 @@ func (c *Cluster) WaitForNodes(
 	finished, _ := rpc.CallClusterService(ctx, c.dialNode, nodes, timeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 		_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
 			Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, FirstLogId: uint64(firstLog),
+			IsAmongFew: len(nodes) <= relayFanout,
 		})
 		return true, err
 	})

@@ -59,17 +59,35 @@ func (s *session) runController(ctx context.Context) error {
 		default:
 			interval = s.runRound(ctx, active, state)
 		}
-		nextRound := time.After(interval)
-		if !timer.Wait(ctx, minRoundInterval) {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-nextRound:
-		case <-ctx.Done():
+		if !s.waitForNextRound(ctx, state, changed, interval) {
 			return nil
 		}
 	}
+}
+
+// waitForNextRound waits for interval, or until the catalog differs from state, of which changed is the signal. A new log
+// needs nothing of the controller, so creations only limit the wait to roundInterval. It returns false once ctx ends.
+func (s *session) waitForNextRound(ctx context.Context, state *catalog.State, changed <-chan struct{}, interval time.Duration) bool {
+	startTime, eventCount := time.Now(), s.catalog.CountLocalEvents()
+	for timer.Wait(ctx, minRoundInterval) {
+		select {
+		case <-changed:
+		case <-time.After(interval - time.Since(startTime)):
+			return true
+		case <-ctx.Done():
+			return false
+		}
+		changed = s.catalog.Changed.Next()
+		newest := s.Catalog()
+		if newest == state || s.catalog.CountLocalEvents() != eventCount || !newest.HasOnlyCreationsSince(state) {
+			return true
+		}
+		state, interval = newest, min(interval, roundInterval)
+		if time.Since(startTime) >= interval {
+			return true
+		}
+	}
+	return false
 }
 
 // startController collects the first reports of a large cluster gradually. A round of those would delay the logs of

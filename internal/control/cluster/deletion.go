@@ -213,10 +213,10 @@ func formatUnconfirmedNodes(state *catalog.State, log *catalog.Log, confirmed ma
 // finishDeletions completes interrupted deletions while this node leads the catalog.
 func (s *session) finishDeletions(ctx context.Context) error {
 	for timer.Wait(ctx, deletionInterval) {
-		if !s.leadsCatalog() {
+		state := s.Catalog()
+		if !s.leadsCatalog() || !state.HasDeletingLogs() {
 			continue
 		}
-		state := s.Catalog()
 		for _, log := range state.Logs() {
 			if log.Deleting {
 				// After an error, the status of the cluster reports the log until a later attempt succeeds.

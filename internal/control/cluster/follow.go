@@ -24,7 +24,9 @@ const (
 	relayExpiry = 8 * time.Second
 	// relayTimeout is how long a node that has been told of a version waits for it before it asks the leader.
 	relayTimeout = time.Second
-	pollTimeout  = catalogsync.LongPollDuration + catalogsync.AttemptTimeout
+	// briefRelayTimeout replaces it if so few nodes wait that the leader can answer all of them.
+	briefRelayTimeout = 20 * time.Millisecond
+	pollTimeout       = catalogsync.LongPollDuration + catalogsync.AttemptTimeout
 )
 
 // listRelays returns the ancestors of self, parent first, in a tree of the nodes in ID order whose root is

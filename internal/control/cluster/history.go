@@ -80,7 +80,12 @@ func (s *session) exchangeCatalogs(ctx context.Context, client catalogsync.NodeC
 	if otherID > state.HistoryID() {
 		return s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	}
-	request := &clusterv1.InstallCatalogRequest{Recipient: client.Recipient, State: state.Encode()}
+	request := &clusterv1.InstallCatalogRequest{Recipient: client.Recipient}
+	if catalogsync.IsSentInPages(state) {
+		request.SourceAddress = s.config.Address
+	} else {
+		request.State = state.Encode()
+	}
 	_, err := client.InstallCatalog(ctx, request)
 	return err
 }
@@ -101,12 +106,16 @@ func (c *Cluster) findPreUpgradeState(request *clusterv1.FetchCatalogRequest) *c
 }
 
 func (v *service) InstallCatalog(
-	_ context.Context, request *clusterv1.InstallCatalogRequest,
+	ctx context.Context, request *clusterv1.InstallCatalogRequest,
 ) (*clusterv1.InstallCatalogResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
 	}
-	err = s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: request.State})
+	if request.SourceAddress != "" {
+		err = s.fetchFromAddress(ctx, request.SourceAddress)
+	} else {
+		err = s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: request.State})
+	}
 	return &clusterv1.InstallCatalogResponse{}, ConvertError(err)
 }

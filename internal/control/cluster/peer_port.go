@@ -23,7 +23,7 @@ const peerPortInterval = time.Second
 func (s *session) followPeerPorts(ctx context.Context) error {
 	for turn := int(s.identity.NodeID); timer.Wait(ctx, peerPortInterval); turn++ {
 		state, isFollowing := s.Catalog(), s.canRelay()
-		if isFollowing && !s.leadsCatalog() {
+		if (isFollowing && !s.leadsCatalog()) || s.Fetcher.IsDownloading() {
 			continue
 		}
 		peers := slices.Sorted(maps.Keys(state.ListPeers(s.identity.NodeID)))
@@ -38,7 +38,7 @@ func (s *session) followPeerPorts(ctx context.Context) error {
 		if err != nil || len(encoded) == 0 {
 			continue
 		}
-		if newer, err := catalog.DecodeState(encoded); err == nil {
+		if newer, err := s.Catalog().DecodeSuccessor(encoded); err == nil {
 			s.catalog.InstallState(newer)
 		}
 	}
@@ -47,9 +47,5 @@ func (s *session) followPeerPorts(ctx context.Context) error {
 
 // encodeNewerCatalog implements node.Config.EncodeNewerCatalog.
 func (c *Cluster) encodeNewerCatalog(historyID, version uint64) []byte {
-	state := c.Catalog()
-	if !state.Position().IsAfter(catalog.Position{HistoryID: historyID, Version: version}) {
-		return nil
-	}
-	return state.Encode()
+	return c.catalog.EncodeNewerState(catalog.Position{HistoryID: historyID, Version: version})
 }

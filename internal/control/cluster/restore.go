@@ -4,8 +4,6 @@ package cluster
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -81,31 +79,6 @@ func (s *session) wasListedAtStart(log ids.LogID, replica ids.ReplicaID) bool {
 	return state != nil && state.Log(log) != nil && state.Log(log).ReplicaOn(replica.Node()) == replica
 }
 
-// ProbeHosts is ProbeNodes for the placement of new logs. It waits for up to catalogsync.AttemptTimeout until no node
-// would suspect a new replica. Those that still would are in suspecting, and not in reachable.
-func (c *Cluster) ProbeHosts(
-	ctx context.Context, nodes []ids.NodeID, timeout time.Duration,
-) (reachable, suspecting map[ids.NodeID]bool) {
-	reachable, suspecting = map[ids.NodeID]bool{}, map[ids.NodeID]bool{}
-	identities := c.identifyNodes(ctx, nodes, timeout)
-	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
-	defer cancel()
-	for {
-		for id, identity := range identities {
-			if identity.GetSuspectsNewReplicas() {
-				suspecting[id] = true
-			} else {
-				reachable[id] = identity != nil
-				delete(suspecting, id)
-			}
-		}
-		if len(suspecting) == 0 || !timer.Wait(ctx, catalogsync.RetryDelay) {
-			return reachable, suspecting
-		}
-		identities = c.identifyNodes(ctx, slices.Collect(maps.Keys(suspecting)), timeout)
-	}
-}
-
 // confirmReplicas asks the catalog's leader which replicas this node has, if its own copy may be old.
 func (s *session) confirmReplicas(ctx context.Context) error {
 	if s.isOutdated(s.Catalog()) {
@@ -119,7 +92,7 @@ func (s *session) confirmReplicas(ctx context.Context) error {
 		}
 		s.startCatalog.Store(state)
 		s.suspectsNewReplicas.Store(false)
-		s.catalog.Changed.Broadcast()
+		s.catalog.ReportLocalEvent()
 		if _, err := s.waitForPosition(ctx, state.Position()); err == nil {
 			s.node.ConfirmReplicas()
 		}

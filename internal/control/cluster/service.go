@@ -115,7 +115,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 			return nil, ConvertError(err)
 		}
 		c.announcedNodes.Store(joiner.ID, announcement{joiner, time.Now()})
-		c.catalog.Changed.Broadcast()
+		c.catalog.ReportLocalEvent()
 	}
 	// Any node could admit the joiner, but on the leader concurrent joins queue instead of conflicting.
 	if leader, err := c.dialNode(ids.NodeID(c.LeaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
@@ -124,8 +124,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		request.ClusterId = state.ClusterID
 		return leader.Join(ctx, request)
 	}
-	response, err := c.member.AdmitNode(ctx, joiner, request.FormerDiskIds,
-		ids.ClusterVersion(request.MaxClusterVersion))
+	response, err := c.member.AdmitNode(ctx, joiner, request)
 	return response, ConvertError(err)
 }
 
@@ -147,7 +146,7 @@ func (v *service) FetchCatalog(
 	// A starting node has a copy too, by which another starting node can tell that its own is old.
 	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
 		request.Recipient.GetClusterId() == state.ClusterID && state.Position().IsAfter(base) {
-		return v.cluster.catalog.GetChanges(base), nil
+		return v.cluster.catalog.AnswerFetch(request), nil
 	}
 	if v.cluster.Catalog().ClusterID == "" && request.Recipient.GetNodeId() == 0 {
 		return nil, status.Errorf(codes.NotFound, "node %s has no copy of the catalog", v.cluster.Name())
@@ -172,10 +171,23 @@ func (v *service) FetchCatalog(
 	case !hasChanges():
 		return nil, convertLeaderError(&node.NotLeaderError{Leader: s.node.Leader(ids.CatalogLog)})
 	}
-	changes := s.catalog.GetChanges(base)
+	changes := s.catalog.AnswerFetch(request)
 	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.LeaderHint.Load())
 	s.metrics.catalogSentBytes.Add(float64(changes.SizeVT()))
 	return changes, nil
+}
+
+// FetchCatalogPage needs no session, because a starting node answers FetchCatalog too.
+func (v *service) FetchCatalogPage(
+	_ context.Context, request *clusterv1.FetchCatalogPageRequest,
+) (*clusterv1.FetchCatalogPageResponse, error) {
+	c := v.cluster
+	if clusterID := request.Recipient.GetClusterId(); clusterID != c.Catalog().ClusterID {
+		return nil, status.Errorf(codes.NotFound, "node %s has no catalog of cluster %q", c.Name(), clusterID)
+	}
+	page, err := c.catalog.ReadPage(request)
+	c.metrics.catalogSentBytes.Add(float64(len(page.GetData())))
+	return page, err
 }
 
 func (v *service) ProposeDelta(
@@ -210,7 +222,11 @@ func (v *service) WaitForVersion(
 	if err != nil {
 		return nil, err
 	}
-	relayCtx, cancel := context.WithTimeout(ctx, relayTimeout)
+	timeout := relayTimeout
+	if request.IsAmongFew {
+		timeout = briefRelayTimeout
+	}
+	relayCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	expected := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
 	if s.catalog.Changed.WaitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {

@@ -28,10 +28,9 @@ type Controller struct {
 
 	repairAfter time.Duration
 	hasRunRound bool
-	// state is the catalog of the last round. nodes has its nodes in ID order, and copysets counts its logs.
-	state    *catalog.State
-	nodes    []*nodeHistory
-	copysets copysetCounts
+	// state is the catalog of the last round. nodes has its nodes in ID order.
+	state *catalog.State
+	nodes []*nodeHistory
 	// nodesByID is indexed by node ID.
 	nodesByID []*nodeHistory
 	// No log is in both awakeLogs and dormantLogs. sampleIndex is the position of wakeSample among all logs.
@@ -50,7 +49,7 @@ type Controller struct {
 // New returns a controller that replaces the replicas of a node that is unreachable for repairAfter.
 func New(repairAfter time.Duration) *Controller {
 	return &Controller{
-		repairAfter: repairAfter, state: &catalog.State{}, copysets: copysetCounts{},
+		repairAfter: repairAfter, state: &catalog.State{},
 		awakeLogs: map[ids.LogID]*logHistory{}, dormantLogs: map[ids.LogID]dormantLog{},
 	}
 }
@@ -115,8 +114,6 @@ func (r *round) adoptState(state *catalog.State) {
 		}
 	}
 	for id := range state.ListChangedLogs(r.state) {
-		r.copysets.countLog(r.state.Log(id), -1)
-		r.copysets.countLog(state.Log(id), 1)
 		r.wakeDormantLog(id) // This needs the former entry.
 		if log := r.awakeLogs[id]; log != nil {
 			log.Log = state.Log(id)
@@ -134,7 +131,7 @@ func (r *round) isQuiet() bool {
 			return false
 		}
 	}
-	if len(r.logs)+len(r.dormantLogs) < len(r.state.AllLogs()) {
+	if len(r.logs)+len(r.dormantLogs) <= r.state.CountLogs() {
 		return false
 	}
 	for _, log := range r.logs {

@@ -110,7 +110,6 @@ func (p *replicaPlanner) buildPlacer(limitPercent int, isEligible func(*nodeHist
 	p.placer = newPlacer(p.state, limitPercent, func(id ids.NodeID) (eligible, pinned bool) {
 		return isEligible(p.getNode(id)), !p.getNode(id).isAvailable
 	})
-	p.copysets.addTo(p.placer)
 	var members []ids.NodeID
 	for _, log := range p.logs {
 		members = appendVoterNodes(members[:0], log.Log)
@@ -121,16 +120,11 @@ func (p *replicaPlanner) buildPlacer(limitPercent int, isEligible func(*nodeHist
 
 // BuildPlacer returns a Placer that counts every log in state, without its load. It ignores replica limits.
 func BuildPlacer(state *catalog.State, isEligible func(ids.NodeID) bool) *placement.Placer {
-	placer := newPlacer(state, 0, func(id ids.NodeID) (eligible, pinned bool) { return isEligible(id), !isEligible(id) })
-	var members []ids.NodeID
-	for _, log := range state.AllLogs() {
-		members = appendVoterNodes(members[:0], log)
-		placer.AddLog(members, 0)
-	}
-	return placer
+	return newPlacer(state, 0, func(id ids.NodeID) (eligible, pinned bool) { return isEligible(id), !isEligible(id) })
 }
 
-// newPlacer orders the ring by node name, so a node that lost its disk returns to its old copysets.
+// newPlacer counts every log without its load. It orders the ring by node name, so a node that lost its disk returns to
+// its old copysets.
 func newPlacer(
 	state *catalog.State, limitPercent int, classify func(ids.NodeID) (eligible, pinned bool),
 ) *placement.Placer {
@@ -142,7 +136,11 @@ func newPlacer(
 		nodes[i].MaxReplicaCount = node.ComputeReplicaLimit() * limitPercent / 100
 		nodes[i].Eligible, nodes[i].Pinned = classify(node.ID)
 	}
-	return placement.NewPlacer(nodes)
+	placer := placement.NewPlacer(nodes)
+	for copyset := range state.ListCopysets() {
+		placer.CountLogs(copyset.Nodes, copyset.LogCount, 0)
+	}
+	return placer
 }
 
 func appendVoterNodes(nodes []ids.NodeID, log *catalog.Log) []ids.NodeID {

@@ -21,6 +21,7 @@ type pendingJoin struct {
 	formerDiskIDs []string
 	// maxClusterVersion is the highest that the joiner supports.
 	maxClusterVersion ids.ClusterVersion
+	acceptsPages      bool
 	done              chan struct{}
 	response          *clusterv1.JoinResponse
 	err               error
@@ -55,11 +56,10 @@ func (q *joinQueue) popBatch() (batch []*pendingJoin) {
 }
 
 // AdmitNode records a joining node in the catalog. It may do so even after ctx has ended.
-func (m *Member) AdmitNode(
-	ctx context.Context, joiner catalog.Node, formerDiskIDs []string, maxClusterVersion ids.ClusterVersion,
-) (*clusterv1.JoinResponse, error) {
+func (m *Member) AdmitNode(ctx context.Context, joiner catalog.Node, request *clusterv1.JoinRequest) (*clusterv1.JoinResponse, error) {
 	join := &pendingJoin{
-		joiner: joiner, formerDiskIDs: formerDiskIDs, maxClusterVersion: maxClusterVersion, done: make(chan struct{}),
+		joiner: joiner, formerDiskIDs: request.FormerDiskIds, maxClusterVersion: ids.ClusterVersion(request.MaxClusterVersion),
+		acceptsPages: request.AcceptsPages, done: make(chan struct{}),
 	}
 	if m.joins.push(join) {
 		go func() {
@@ -109,17 +109,20 @@ func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 		delta.PutLogs = controller.GrowInternalLogs(former, state.CountStayingNodes())
 		return delta, nil
 	})
-	var encoded []byte
-	if err == nil {
-		encoded = state.Encode()
-	}
+	encodeState := sync.OnceValue(state.Encode)
 	for _, join := range batch {
 		if join.err == nil && err == nil {
 			id := join.joiner.ID
 			if recorded := state.NodeByDisk(join.joiner.DiskID); recorded != nil {
 				id = recorded.ID
 			}
-			join.response = &clusterv1.JoinResponse{NodeId: uint32(id), State: encoded}
+			join.response = &clusterv1.JoinResponse{NodeId: uint32(id)}
+			if join.acceptsPages && catalogsync.IsSentInPages(state) {
+				join.response.ClusterId = state.ClusterID
+				join.response.Position = &clusterv1.CatalogPosition{HistoryId: state.HistoryID(), Version: state.Version}
+			} else {
+				join.response.State = encodeState()
+			}
 		} else if join.err == nil {
 			join.err = err
 		}

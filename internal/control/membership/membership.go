@@ -112,16 +112,20 @@ func (m *Member) IdentifyNode(ctx context.Context, address string) *clusterv1.Id
 func (m *Member) WaitForMembership(ctx context.Context) error {
 	logWaiting := rate.Sometimes{Interval: JoinLogInterval}
 	for startTime := time.Now(); !m.isMember(); {
-		response, err := m.RequestJoin(ctx)
+		admission, err := m.RequestJoin(ctx)
+		// The node's own cache may have another history, whose changes are to be carried over first.
+		joined := catalogsync.NewCache()
 		if err == nil {
-			state, decodeErr := catalog.DecodeState(response.State)
-			if decodeErr != nil {
-				return fmt.Errorf("join: %w", decodeErr)
-			}
-			err = m.commitCarryOver(ctx, state)
-			if err == nil {
-				return m.completeJoin(state, ids.NodeID(response.NodeId))
-			}
+			err = admission.CopyCatalog(ctx, &catalogsync.Fetcher{Cache: joined})
+		}
+		if errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, catalog.ErrFormatVersion) {
+			return fmt.Errorf("join: %w", err)
+		}
+		if err == nil {
+			err = m.commitCarryOver(ctx, joined.State())
+		}
+		if err == nil {
+			return m.completeJoin(joined.State(), ids.NodeID(admission.response.NodeId))
 		}
 		if errors.Is(err, migrate.ErrOlderRelease) || status.Code(err) == codes.AlreadyExists {
 			return fmt.Errorf("join refused: %s", status.Convert(err).Message())
@@ -151,14 +155,31 @@ func (m *Member) completeJoin(state *catalog.State, id ids.NodeID) error {
 	return m.adoptMembership(state, id)
 }
 
+// Admission is the result of a join.
+type Admission struct {
+	// client is that of the member which has given response.
+	client   clusterv1.ClusterServiceClient
+	response *clusterv1.JoinResponse
+}
+
+// CopyCatalog brings the cache of fetcher to a version that has the join.
+func (a *Admission) CopyCatalog(ctx context.Context, fetcher *catalogsync.Fetcher) error {
+	if a.response.Position == nil {
+		return fetcher.Cache.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: a.response.State})
+	}
+	client := catalogsync.NodeClient{ClusterServiceClient: a.client, Recipient: &clusterv1.Recipient{ClusterId: a.response.ClusterId}}
+	return fetcher.FetchUntil(ctx, client, catalogsync.ParsePosition(a.response.Position))
+}
+
 // RequestJoin asks the join addresses and the catalog's replicas in turn to record this node.
-func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, error) {
+func (m *Member) RequestJoin(ctx context.Context) (*Admission, error) {
 	self := m.config.DescribeSelf()
 	request := &clusterv1.JoinRequest{
 		ClusterId: m.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
 		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
 		KafkaAddress: self.KafkaAddress, FormerDiskIds: slices.Collect(maps.Values(m.Identity().FormerDisks)),
+		AcceptsPages: true,
 	}
 	lastErr := errors.New("--join names no other node")
 	for address := range m.ResolveAddresses(ctx, m.config.ListJoinAddresses()) {
@@ -173,10 +194,11 @@ func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, erro
 			return nil, err
 		}
 		attemptCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-		response, err := m.sendJoin(attemptCtx, clusterv1.NewClusterServiceClient(connection), request)
+		client := clusterv1.NewClusterServiceClient(connection)
+		response, err := m.sendJoin(attemptCtx, client, request)
 		cancel()
 		if err == nil || errors.Is(err, migrate.ErrOlderRelease) || status.Code(err) == codes.AlreadyExists {
-			return response, err
+			return &Admission{client: client, response: response}, err
 		}
 		lastErr = fmt.Errorf("%s: %s", address, status.Convert(err).Message())
 	}

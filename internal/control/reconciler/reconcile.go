@@ -77,15 +77,22 @@ func Run(ctx context.Context, config Config) error {
 	}
 	r.initial = r.saved
 	r.FetchStartCatalog(ctx)
+	isSettled, settledEventCount := false, uint64(0)
 	for {
 		changed := r.Cache.Changed.Next()
+		eventCount := r.Cache.CountLocalEvents()
 		state := r.Cache.State()
-		r.archiveReplicas(ctx, state)
-		if err := r.checkMembership(state); err != nil && len(r.archiveErrors) == 0 {
-			return err
+		var err error
+		if !isSettled || eventCount != settledEventCount || !r.adoptUnrelatedChanges(state) {
+			r.archiveReplicas(ctx, state)
+			if err := r.checkMembership(state); err != nil && len(r.archiveErrors) == 0 {
+				return err
+			}
+			err = r.reconcileState(ctx, state)
+			isSettled, settledEventCount = err == nil && r.isSettledAt(state), eventCount
 		}
 		var retry <-chan time.Time
-		if err := r.reconcileState(ctx, state); err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			r.Logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version,
 				"error", err)
 			retry = time.After(reconcileRetryDelay)
@@ -163,9 +170,8 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	hosted := r.Node.HostedReplicas()
 	// No catalog may remove a replica of another history before archiveReplicas has seen it.
 	isOutdated := r.IsOutdated(r.saved) || r.replicaHistoryID != state.HistoryID()
-	if !isOutdated && r.savedPosition != r.recordedPosition {
-		r.Node.RecordCatalogPosition(node.CatalogPosition(r.savedPosition))
-		r.recordedPosition = r.savedPosition
+	if !isOutdated {
+		r.recordSavedPosition()
 	}
 	if err := r.startReplicas(r.saved.LogsOn(r.Identity.NodeID), state, hosted, isOutdated); err != nil {
 		return err

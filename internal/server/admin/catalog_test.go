@@ -43,6 +43,7 @@ func TestCatalogReachesNodesWhoseRelayHasStopped(t *testing.T) {
 				Names: []string{name}, IfAbsent: true,
 			})
 			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond) // The call waits only for the log's own nodes.
 			for _, n := range c.nodes {
 				require.True(t, n.member == nil || n.member.Catalog().LogByName(name) != nil, "node=%s log=%s",
 					n.config.Name, name)

@@ -23,11 +23,6 @@ const (
 	defaultReplicaCount = 3
 	defaultPageSize     = 10_000
 	maxNamesPerCreate   = 100_000
-	// New logs avoid a node that does not answer within minProbeTimeout plus probeTimeoutPerLog for each of them.
-	// The more there are, the worse it is to mistake a busy node for a dead one, whose share the others then get.
-	minProbeTimeout    = 500 * time.Millisecond
-	probeTimeoutPerLog = time.Millisecond
-	maxProbeTimeout    = 15 * time.Second
 	// creationTimeout is how long CreateLogs waits for the first elections.
 	creationTimeout = 10 * time.Second
 )
@@ -63,23 +58,32 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 		return 0, err
 	}
 	firstLog := state.NextLogID
-	probeTimeout := min(minProbeTimeout+time.Duration(len(names))*probeTimeoutPerLog, maxProbeTimeout)
-	reachable, suspecting := s.cluster.ProbeHosts(ctx, state.NodeIDs(), probeTimeout)
-	if len(names) > catalog.MaxLogsPerDelta {
-		// A trial refuses a call that does not fit before its first change.
-		if _, err := placeLogs(state, names, replicaCount, settings, reachable); err != nil {
-			return 0, err
+	probe := s.cluster.StartHostProbe(ctx, len(names))
+	placeOnProbedHosts := func(state *catalog.State, names []string) ([]catalog.Log, error) {
+		for {
+			logs, err := placeLogs(state, names, replicaCount, settings, probe.IsUsable)
+			if probe.ConfirmHosts(ctx, listHosts(logs)) {
+				return logs, err
+			}
 		}
 	}
+	if request.PartitionCount > 0 {
+		probe.ConfirmHosts(ctx, state.NodeIDs()) // The call waits for all nodes that answer.
+	}
+	// A trial refuses a call that does not fit before its first change, and waits for silent nodes while other changes go on.
+	if _, err := placeOnProbedHosts(state, names); err != nil {
+		return 0, err
+	}
+	hosts := map[ids.NodeID]bool{s.cluster.NodeID(): true}
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
 		state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 			absent, err := selectAbsentNames(state, batch, request.IfAbsent)
 			if err == nil {
-				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
+				logs, err = placeOnProbedHosts(state, absent)
 			}
 			if err == nil {
-				err = cmp.Or(assignPartitions(ctx, state, logs, request), checkSuspectMajorities(logs, suspecting))
+				err = cmp.Or(assignPartitions(ctx, state, logs, request), checkSuspectMajorities(logs, probe.Suspecting))
 			}
 			return catalog.Delta{PutLogs: logs}, err
 		})
@@ -87,10 +91,26 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 			return createdCount, err
 		}
 		createdCount += len(logs)
+		for _, id := range listHosts(logs) {
+			hosts[id] = true
+		}
 	}
-	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !reachable[id] })
+	// Any other node asks the catalog's leader for a name that it does not know yet. But it counts the partitions of a known
+	// topic in its own copy.
+	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool {
+		return !probe.IsUsable(id) || (!hosts[id] && request.PartitionCount == 0)
+	})
 	s.cluster.WaitForNodes(ctx, nodes, state.Position(), firstLog, creationTimeout)
 	return createdCount, nil
+}
+
+// listHosts returns the distinct nodes of the voters of logs.
+func listHosts(logs []catalog.Log) (hosts []ids.NodeID) {
+	for index := range logs {
+		hosts = append(hosts, logs[index].VoterNodes()...)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // checkSuspectMajorities refuses a new log with a majority on the nodes of suspecting. It would wait for an operator.
@@ -158,7 +178,7 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 // placeLogs prefers reachable nodes. If there are too few, a log also gets replicas on unreachable ones,
 // which catch up when they return.
 func placeLogs(
-	state *catalog.State, names []string, replicaCount int, settings catalog.Settings, reachable map[ids.NodeID]bool,
+	state *catalog.State, names []string, replicaCount int, settings catalog.Settings, isReachable func(ids.NodeID) bool,
 ) ([]catalog.Log, error) {
 	if err := state.RequireClusterVersion("kafka_log_append_time", ids.ClusterVersion4); err != nil && settings.UsesLogAppendTime {
 		return nil, err
@@ -167,7 +187,7 @@ func placeLogs(
 		return nil, err
 	}
 	isStaying := func(id ids.NodeID) bool { return !state.Node(id).IsLeaving() }
-	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && reachable[id] }
+	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && isReachable(id) }
 	isEligible := isPreferred
 	if len(slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !isPreferred(id) })) < replicaCount {
 		isEligible = isStaying
@@ -379,12 +399,10 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 	if err != nil {
 		return nil, err
 	}
-	logs := slices.DeleteFunc(slices.Clone(state.Logs()), func(log *catalog.Log) bool {
-		return !strings.HasPrefix(log.Name, request.Prefix) || log.Name <= request.PageToken
-	})
-	slices.SortFunc(logs, func(a, b *catalog.Log) int { return cmp.Compare(a.Name, b.Name) })
+	pageSize := int(min(cmp.Or(request.PageSize, defaultPageSize), defaultPageSize))
+	logs := state.ListLogsByName(request.Prefix, request.PageToken, pageSize+1)
 	response := &weirv1.ListLogsResponse{}
-	if pageSize := int(min(cmp.Or(request.PageSize, defaultPageSize), defaultPageSize)); len(logs) > pageSize {
+	if len(logs) > pageSize {
 		logs = logs[:pageSize]
 		response.NextPageToken = logs[pageSize-1].Name
 	}

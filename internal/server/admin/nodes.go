@@ -37,16 +37,10 @@ func (s *Service) ListNodes(ctx context.Context, _ *weirv1.ListNodesRequest) (*w
 	if err != nil {
 		return nil, err
 	}
-	replicaCounts := map[ids.NodeID]int{}
-	for _, log := range state.Logs() {
-		for hosted := range log.Replicas() {
-			replicaCounts[hosted.Node()]++
-		}
-	}
 	response := &weirv1.ListNodesResponse{}
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		if member.State != catalog.NodeReplaced {
-			response.Nodes = append(response.Nodes, convertNode(state, member, replicaCounts[member.ID]))
+			response.Nodes = append(response.Nodes, convertNode(state, member, state.CountReplicasOn(member.ID)))
 		}
 	}
 	return response, nil

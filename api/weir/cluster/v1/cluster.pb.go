@@ -75,7 +75,7 @@ func (x FetchCatalogRequest_Mode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FetchCatalogRequest_Mode.Descriptor instead.
 func (FetchCatalogRequest_Mode) EnumDescriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{5, 0}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Recipient names the node that a request is for, so that another node at its address refuses it.
@@ -303,6 +303,8 @@ type JoinRequest struct {
 	KafkaAddress      string `protobuf:"bytes,12,opt,name=kafka_address,json=kafkaAddress,proto3" json:"kafka_address,omitempty"`
 	// The disk IDs under which the data directory has been a member before.
 	FormerDiskIds []string `protobuf:"bytes,13,rep,name=former_disk_ids,json=formerDiskIds,proto3" json:"former_disk_ids,omitempty"`
+	// The node can fetch a large state itself.
+	AcceptsPages  bool `protobuf:"varint,14,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,10 +430,20 @@ func (x *JoinRequest) GetFormerDiskIds() []string {
 	return nil
 }
 
+func (x *JoinRequest) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
 type JoinResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	State  []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// These replace a large state, from cluster version 4 on. The node fetches that position from the member that it called.
+	ClusterId     string           `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Position      *CatalogPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +492,72 @@ func (x *JoinResponse) GetState() []byte {
 	return nil
 }
 
+func (x *JoinResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *JoinResponse) GetPosition() *CatalogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+type CatalogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HistoryId     uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPosition) Reset() {
+	*x = CatalogPosition{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPosition) ProtoMessage() {}
+
+func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
+func (*CatalogPosition) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CatalogPosition) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CatalogPosition) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type FetchCatalogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -488,13 +566,18 @@ type FetchCatalogRequest struct {
 	Mode    FetchCatalogRequest_Mode `protobuf:"varint,3,opt,name=mode,proto3,enum=weir.cluster.v1.FetchCatalogRequest_Mode" json:"mode,omitempty"`
 	// The highest cluster version that the caller supports. 0 means at most 2.
 	MaxClusterVersion uint32 `protobuf:"varint,4,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless it is 0, the response for a large catalog may be partial, from cluster version 4 on: it has a paged_state
+	// instead of a state, and its deltas end once they reach this size.
+	PageBytes uint64 `protobuf:"varint,5,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	// The caller has no catalog at all, so it cannot apply deltas.
+	LacksState    bool `protobuf:"varint,6,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchCatalogRequest) Reset() {
 	*x = FetchCatalogRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +589,7 @@ func (x *FetchCatalogRequest) String() string {
 func (*FetchCatalogRequest) ProtoMessage() {}
 
 func (x *FetchCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +602,7 @@ func (x *FetchCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCatalogRequest.ProtoReflect.Descriptor instead.
 func (*FetchCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchCatalogRequest) GetRecipient() *Recipient {
@@ -550,6 +633,20 @@ func (x *FetchCatalogRequest) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *FetchCatalogRequest) GetPageBytes() uint64 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
+}
+
+func (x *FetchCatalogRequest) GetLacksState() bool {
+	if x != nil {
+		return x.LacksState
+	}
+	return false
+}
+
 type FetchCatalogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The deltas that follow the caller's version.
@@ -557,14 +654,18 @@ type FetchCatalogResponse struct {
 	// The whole state, in place of deltas that the called node no longer has in memory.
 	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The presumed leader of the catalog, or 0.
-	LeaderNodeId  uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// Replaces a large state. It may be older than newest_position.
+	PagedState *PagedState `protobuf:"bytes,4,opt,name=paged_state,json=pagedState,proto3" json:"paged_state,omitempty"`
+	// Set if the response may end before this position, which the called node has. The caller then asks again.
+	NewestPosition *CatalogPosition `protobuf:"bytes,5,opt,name=newest_position,json=newestPosition,proto3" json:"newest_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchCatalogResponse) Reset() {
 	*x = FetchCatalogResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +677,7 @@ func (x *FetchCatalogResponse) String() string {
 func (*FetchCatalogResponse) ProtoMessage() {}
 
 func (x *FetchCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +690,7 @@ func (x *FetchCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchCatalogResponse.ProtoReflect.Descriptor instead.
 func (*FetchCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FetchCatalogResponse) GetDeltas() [][]byte {
@@ -613,17 +714,199 @@ func (x *FetchCatalogResponse) GetLeaderNodeId() uint32 {
 	return 0
 }
 
-type InstallCatalogRequest struct {
+func (x *FetchCatalogResponse) GetPagedState() *PagedState {
+	if x != nil {
+		return x.PagedState
+	}
+	return nil
+}
+
+func (x *FetchCatalogResponse) GetNewestPosition() *CatalogPosition {
+	if x != nil {
+		return x.NewestPosition
+	}
+	return nil
+}
+
+// PagedState names an encoded state, which its node keeps while anyone reads it.
+type PagedState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the encoding.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PagedState) Reset() {
+	*x = PagedState{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PagedState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PagedState) ProtoMessage() {}
+
+func (x *PagedState) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PagedState.ProtoReflect.Descriptor instead.
+func (*PagedState) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PagedState) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PagedState) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+type FetchCatalogPageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	StateId       uint64                 `protobuf:"fixed64,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	MaxBytes      uint64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchCatalogPageRequest) Reset() {
+	*x = FetchCatalogPageRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchCatalogPageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchCatalogPageRequest) ProtoMessage() {}
+
+func (x *FetchCatalogPageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchCatalogPageRequest.ProtoReflect.Descriptor instead.
+func (*FetchCatalogPageRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchCatalogPageRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *FetchCatalogPageRequest) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *FetchCatalogPageRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FetchCatalogPageRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type FetchCatalogPageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchCatalogPageResponse) Reset() {
+	*x = FetchCatalogPageResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchCatalogPageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchCatalogPageResponse) ProtoMessage() {}
+
+func (x *FetchCatalogPageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchCatalogPageResponse.ProtoReflect.Descriptor instead.
+func (*FetchCatalogPageResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FetchCatalogPageResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type InstallCatalogRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	State     []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// Replaces a large state, from cluster version 4 on: the gRPC address from which the called node is to fetch it.
+	SourceAddress string `protobuf:"bytes,3,opt,name=source_address,json=sourceAddress,proto3" json:"source_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InstallCatalogRequest) Reset() {
 	*x = InstallCatalogRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +918,7 @@ func (x *InstallCatalogRequest) String() string {
 func (*InstallCatalogRequest) ProtoMessage() {}
 
 func (x *InstallCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +931,7 @@ func (x *InstallCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCatalogRequest.ProtoReflect.Descriptor instead.
 func (*InstallCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InstallCatalogRequest) GetRecipient() *Recipient {
@@ -665,6 +948,13 @@ func (x *InstallCatalogRequest) GetState() []byte {
 	return nil
 }
 
+func (x *InstallCatalogRequest) GetSourceAddress() string {
+	if x != nil {
+		return x.SourceAddress
+	}
+	return ""
+}
+
 type InstallCatalogResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -673,7 +963,7 @@ type InstallCatalogResponse struct {
 
 func (x *InstallCatalogResponse) Reset() {
 	*x = InstallCatalogResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +975,7 @@ func (x *InstallCatalogResponse) String() string {
 func (*InstallCatalogResponse) ProtoMessage() {}
 
 func (x *InstallCatalogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +988,7 @@ func (x *InstallCatalogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCatalogResponse.ProtoReflect.Descriptor instead.
 func (*InstallCatalogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 // NotLeader is the error detail of a call that needs the catalog's leader.
@@ -712,7 +1002,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1014,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1027,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NotLeader) GetLeaderNodeId() uint32 {
@@ -760,7 +1050,7 @@ type ProposeDeltaRequest struct {
 
 func (x *ProposeDeltaRequest) Reset() {
 	*x = ProposeDeltaRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1062,7 @@ func (x *ProposeDeltaRequest) String() string {
 func (*ProposeDeltaRequest) ProtoMessage() {}
 
 func (x *ProposeDeltaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1075,7 @@ func (x *ProposeDeltaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeDeltaRequest.ProtoReflect.Descriptor instead.
 func (*ProposeDeltaRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProposeDeltaRequest) GetRecipient() *Recipient {
@@ -830,7 +1120,7 @@ type DeltaCondition struct {
 
 func (x *DeltaCondition) Reset() {
 	*x = DeltaCondition{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1132,7 @@ func (x *DeltaCondition) String() string {
 func (*DeltaCondition) ProtoMessage() {}
 
 func (x *DeltaCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1145,7 @@ func (x *DeltaCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaCondition.ProtoReflect.Descriptor instead.
 func (*DeltaCondition) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeltaCondition) GetNextLogId() uint64 {
@@ -891,7 +1181,7 @@ type ProposeDeltaResponse struct {
 
 func (x *ProposeDeltaResponse) Reset() {
 	*x = ProposeDeltaResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1193,7 @@ func (x *ProposeDeltaResponse) String() string {
 func (*ProposeDeltaResponse) ProtoMessage() {}
 
 func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1206,7 @@ func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeDeltaResponse.ProtoReflect.Descriptor instead.
 func (*ProposeDeltaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProposeDeltaResponse) GetCommitted() bool {
@@ -941,14 +1231,16 @@ type WaitForVersionRequest struct {
 	FirstLogId uint64 `protobuf:"varint,3,opt,name=first_log_id,json=firstLogId,proto3" json:"first_log_id,omitempty"`
 	// A log that the version deletes, or 0. A node that cannot save the catalog then answers once its replica of that log
 	// is durably deleted.
-	DeletedLogId  uint64 `protobuf:"varint,4,opt,name=deleted_log_id,json=deletedLogId,proto3" json:"deleted_log_id,omitempty"`
+	DeletedLogId uint64 `protobuf:"varint,4,opt,name=deleted_log_id,json=deletedLogId,proto3" json:"deleted_log_id,omitempty"`
+	// Only a few nodes get this call, so one that lacks the version soon asks the leader instead of waiting for its relay.
+	IsAmongFew    bool `protobuf:"varint,5,opt,name=is_among_few,json=isAmongFew,proto3" json:"is_among_few,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1252,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1265,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WaitForVersionRequest) GetRecipient() *Recipient {
@@ -1004,6 +1296,13 @@ func (x *WaitForVersionRequest) GetDeletedLogId() uint64 {
 	return 0
 }
 
+func (x *WaitForVersionRequest) GetIsAmongFew() bool {
+	if x != nil {
+		return x.IsAmongFew
+	}
+	return false
+}
+
 type WaitForVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The end of the node's replica of deleted_log_id. It is absent if the node does not know it.
@@ -1014,7 +1313,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1325,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1338,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitForVersionResponse) GetReplicaEnd() *ReplicaEnd {
@@ -1061,7 +1360,7 @@ type ReplicaEnd struct {
 
 func (x *ReplicaEnd) Reset() {
 	*x = ReplicaEnd{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1372,7 @@ func (x *ReplicaEnd) String() string {
 func (*ReplicaEnd) ProtoMessage() {}
 
 func (x *ReplicaEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1385,7 @@ func (x *ReplicaEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEnd.ProtoReflect.Descriptor instead.
 func (*ReplicaEnd) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaEnd) GetNextOffset() uint64 {
@@ -1114,7 +1413,7 @@ type ConfirmSettingsRequest struct {
 
 func (x *ConfirmSettingsRequest) Reset() {
 	*x = ConfirmSettingsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1425,7 @@ func (x *ConfirmSettingsRequest) String() string {
 func (*ConfirmSettingsRequest) ProtoMessage() {}
 
 func (x *ConfirmSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1438,7 @@ func (x *ConfirmSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmSettingsRequest) GetRecipient() *Recipient {
@@ -1171,7 +1470,7 @@ type ConfirmSettingsResponse struct {
 
 func (x *ConfirmSettingsResponse) Reset() {
 	*x = ConfirmSettingsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1482,7 @@ func (x *ConfirmSettingsResponse) String() string {
 func (*ConfirmSettingsResponse) ProtoMessage() {}
 
 func (x *ConfirmSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1495,7 @@ func (x *ConfirmSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSettingsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type FindExpiredOffsetRequest struct {
@@ -1210,7 +1509,7 @@ type FindExpiredOffsetRequest struct {
 
 func (x *FindExpiredOffsetRequest) Reset() {
 	*x = FindExpiredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1521,7 @@ func (x *FindExpiredOffsetRequest) String() string {
 func (*FindExpiredOffsetRequest) ProtoMessage() {}
 
 func (x *FindExpiredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1534,7 @@ func (x *FindExpiredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindExpiredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindExpiredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindExpiredOffsetRequest) GetRecipient() *Recipient {
@@ -1269,7 +1568,7 @@ type FindExpiredOffsetResponse struct {
 
 func (x *FindExpiredOffsetResponse) Reset() {
 	*x = FindExpiredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1580,7 @@ func (x *FindExpiredOffsetResponse) String() string {
 func (*FindExpiredOffsetResponse) ProtoMessage() {}
 
 func (x *FindExpiredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1593,7 @@ func (x *FindExpiredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindExpiredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindExpiredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindExpiredOffsetResponse) GetNextOffset() uint64 {
@@ -1317,7 +1616,7 @@ type ReconcileLeadersRequest struct {
 
 func (x *ReconcileLeadersRequest) Reset() {
 	*x = ReconcileLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1628,7 @@ func (x *ReconcileLeadersRequest) String() string {
 func (*ReconcileLeadersRequest) ProtoMessage() {}
 
 func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1641,7 @@ func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReconcileLeadersRequest) GetRecipient() *Recipient {
@@ -1401,7 +1700,7 @@ type ReconcileLeadersResponse struct {
 
 func (x *ReconcileLeadersResponse) Reset() {
 	*x = ReconcileLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1712,7 @@ func (x *ReconcileLeadersResponse) String() string {
 func (*ReconcileLeadersResponse) ProtoMessage() {}
 
 func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1725,7 @@ func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReconcileLeadersResponse) GetHealthy() bool {
@@ -1560,7 +1859,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1871,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1884,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LeaderReport) GetLogId() uint64 {
@@ -1689,7 +1988,7 @@ type TransferLeadersRequest struct {
 
 func (x *TransferLeadersRequest) Reset() {
 	*x = TransferLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2000,7 @@ func (x *TransferLeadersRequest) String() string {
 func (*TransferLeadersRequest) ProtoMessage() {}
 
 func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2013,7 @@ func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeadersRequest) GetRecipient() *Recipient {
@@ -1742,7 +2041,7 @@ type ControllerCall struct {
 
 func (x *ControllerCall) Reset() {
 	*x = ControllerCall{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +2053,7 @@ func (x *ControllerCall) String() string {
 func (*ControllerCall) ProtoMessage() {}
 
 func (x *ControllerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +2066,7 @@ func (x *ControllerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCall.ProtoReflect.Descriptor instead.
 func (*ControllerCall) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControllerCall) GetReconcile() *ReconcileLeadersRequest {
@@ -1795,7 +2094,7 @@ type RelayCallsRequest struct {
 
 func (x *RelayCallsRequest) Reset() {
 	*x = RelayCallsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +2106,7 @@ func (x *RelayCallsRequest) String() string {
 func (*RelayCallsRequest) ProtoMessage() {}
 
 func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +2119,7 @@ func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RelayCallsRequest) GetRecipient() *Recipient {
@@ -1847,7 +2146,7 @@ type RelayCallsResponse struct {
 
 func (x *RelayCallsResponse) Reset() {
 	*x = RelayCallsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2158,7 @@ func (x *RelayCallsResponse) String() string {
 func (*RelayCallsResponse) ProtoMessage() {}
 
 func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2171,7 @@ func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RelayCallsResponse) GetResponses() map[uint32]*ReconcileLeadersResponse {
@@ -1892,7 +2191,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2203,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2216,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -1942,7 +2241,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2253,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2266,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 type CompareReplicasRequest struct {
@@ -1980,7 +2279,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2291,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2304,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CompareReplicasRequest) GetRecipient() *Recipient {
@@ -2034,7 +2333,7 @@ type CompareReplicasResponse struct {
 
 func (x *CompareReplicasResponse) Reset() {
 	*x = CompareReplicasResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2345,7 @@ func (x *CompareReplicasResponse) String() string {
 func (*CompareReplicasResponse) ProtoMessage() {}
 
 func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2358,7 @@ func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
@@ -2100,7 +2399,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2411,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2424,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaDigest) GetLogId() uint64 {
@@ -2211,7 +2510,7 @@ type PrepareRecoveryRequest struct {
 
 func (x *PrepareRecoveryRequest) Reset() {
 	*x = PrepareRecoveryRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2522,7 @@ func (x *PrepareRecoveryRequest) String() string {
 func (*PrepareRecoveryRequest) ProtoMessage() {}
 
 func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2535,7 @@ func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PrepareRecoveryRequest) GetRecipient() *Recipient {
@@ -2275,7 +2574,7 @@ type PrepareRecoveryResponse struct {
 
 func (x *PrepareRecoveryResponse) Reset() {
 	*x = PrepareRecoveryResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2586,7 @@ func (x *PrepareRecoveryResponse) String() string {
 func (*PrepareRecoveryResponse) ProtoMessage() {}
 
 func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2599,7 @@ func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type ForceSoleVoterRequest struct {
@@ -2316,7 +2615,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2627,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2640,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -2380,7 +2679,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2691,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2704,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 type FindStoredOffsetRequest struct {
@@ -2432,7 +2731,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2743,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2756,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -2549,7 +2848,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2860,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2873,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -2651,7 +2950,7 @@ type UnverifiedRun struct {
 
 func (x *UnverifiedRun) Reset() {
 	*x = UnverifiedRun{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2962,7 @@ func (x *UnverifiedRun) String() string {
 func (*UnverifiedRun) ProtoMessage() {}
 
 func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2975,7 @@ func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedRun.ProtoReflect.Descriptor instead.
 func (*UnverifiedRun) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *UnverifiedRun) GetFirstOffset() uint64 {
@@ -2706,7 +3005,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3017,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3030,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -2765,7 +3064,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +3076,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +3089,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -2819,7 +3118,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3130,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3143,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -2881,7 +3180,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x15suspects_new_replicas\x18\x06 \x01(\bR\x13suspectsNewReplicas\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12&\n" +
-	"\x0flacks_disk_room\x18\b \x01(\bR\rlacksDiskRoom\"\xaf\x03\n" +
+	"\x0flacks_disk_room\x18\b \x01(\bR\rlacksDiskRoom\"\xd4\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2897,28 +3196,56 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
 	"\x12memory_limit_bytes\x18\v \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\f \x01(\tR\fkafkaAddress\x12&\n" +
-	"\x0fformer_disk_ids\x18\r \x03(\tR\rformerDiskIds\"=\n" +
+	"\x0fformer_disk_ids\x18\r \x03(\tR\rformerDiskIds\x12#\n" +
+	"\raccepts_pages\x18\x0e \x01(\bR\facceptsPages\"\x9a\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xb6\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12<\n" +
+	"\bposition\x18\x04 \x01(\v2 .weir.cluster.v1.CatalogPositionR\bposition\"J\n" +
+	"\x0fCatalogPosition\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\x02\n" +
 	"\x13FetchCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
 	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\x12.\n" +
-	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"\\\n" +
+	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18\x05 \x01(\x04R\tpageBytes\x12\x1f\n" +
+	"\vlacks_state\x18\x06 \x01(\bR\n" +
+	"lacksState\"\\\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MODE_LINEARIZABLE\x10\x01\x12\x0e\n" +
 	"\n" +
 	"MODE_RELAY\x10\x02\x12\x17\n" +
-	"\x13MODE_SETTINGS_CHECK\x10\x03\"j\n" +
+	"\x13MODE_SETTINGS_CHECK\x10\x03\"\xf3\x01\n" +
 	"\x14FetchCatalogResponse\x12\x16\n" +
 	"\x06deltas\x18\x01 \x03(\fR\x06deltas\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"g\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12<\n" +
+	"\vpaged_state\x18\x04 \x01(\v2\x1b.weir.cluster.v1.PagedStateR\n" +
+	"pagedState\x12I\n" +
+	"\x0fnewest_position\x18\x05 \x01(\v2 .weir.cluster.v1.CatalogPositionR\x0enewestPosition\";\n" +
+	"\n" +
+	"PagedState\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\xa3\x01\n" +
+	"\x17FetchCatalogPageRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x06R\astateId\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\".\n" +
+	"\x18FetchCatalogPageResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x8e\x01\n" +
 	"\x15InstallCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x18\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12%\n" +
+	"\x0esource_address\x18\x03 \x01(\tR\rsourceAddress\"\x18\n" +
 	"\x16InstallCatalogResponse\"1\n" +
 	"\tNotLeader\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"\xcf\x01\n" +
@@ -2934,13 +3261,15 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\bis_retry\x18\x03 \x01(\bR\aisRetry\"u\n" +
 	"\x14ProposeDeltaResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12?\n" +
-	"\achanges\x18\x02 \x01(\v2%.weir.cluster.v1.FetchCatalogResponseR\achanges\"\xb3\x01\n" +
+	"\achanges\x18\x02 \x01(\v2%.weir.cluster.v1.FetchCatalogResponseR\achanges\"\xd5\x01\n" +
 	"\x15WaitForVersionRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
 	"\ffirst_log_id\x18\x03 \x01(\x04R\n" +
 	"firstLogId\x12$\n" +
-	"\x0edeleted_log_id\x18\x04 \x01(\x04R\fdeletedLogId\"V\n" +
+	"\x0edeleted_log_id\x18\x04 \x01(\x04R\fdeletedLogId\x12 \n" +
+	"\fis_among_few\x18\x05 \x01(\bR\n" +
+	"isAmongFew\"V\n" +
 	"\x16WaitForVersionResponse\x12<\n" +
 	"\vreplica_end\x18\x01 \x01(\v2\x1b.weir.cluster.v1.ReplicaEndR\n" +
 	"replicaEnd\"]\n" +
@@ -3098,11 +3427,12 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\alog_ids\x18\x02 \x03(\x04R\x06logIds\"b\n" +
 	"\x13FindLeadersResponse\x12&\n" +
 	"\x0fleader_node_ids\x18\x01 \x03(\rR\rleaderNodeIds\x12#\n" +
-	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\x90\f\n" +
+	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xf9\f\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
-	"\fFetchCatalog\x12$.weir.cluster.v1.FetchCatalogRequest\x1a%.weir.cluster.v1.FetchCatalogResponse\x12a\n" +
+	"\fFetchCatalog\x12$.weir.cluster.v1.FetchCatalogRequest\x1a%.weir.cluster.v1.FetchCatalogResponse\x12g\n" +
+	"\x10FetchCatalogPage\x12(.weir.cluster.v1.FetchCatalogPageRequest\x1a).weir.cluster.v1.FetchCatalogPageResponse\x12a\n" +
 	"\x0eInstallCatalog\x12&.weir.cluster.v1.InstallCatalogRequest\x1a'.weir.cluster.v1.InstallCatalogResponse\x12[\n" +
 	"\fProposeDelta\x12$.weir.cluster.v1.ProposeDeltaRequest\x1a%.weir.cluster.v1.ProposeDeltaResponse\x12a\n" +
 	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12d\n" +
@@ -3131,7 +3461,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -3139,118 +3469,128 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*IdentifyResponse)(nil),          // 3: weir.cluster.v1.IdentifyResponse
 	(*JoinRequest)(nil),               // 4: weir.cluster.v1.JoinRequest
 	(*JoinResponse)(nil),              // 5: weir.cluster.v1.JoinResponse
-	(*FetchCatalogRequest)(nil),       // 6: weir.cluster.v1.FetchCatalogRequest
-	(*FetchCatalogResponse)(nil),      // 7: weir.cluster.v1.FetchCatalogResponse
-	(*InstallCatalogRequest)(nil),     // 8: weir.cluster.v1.InstallCatalogRequest
-	(*InstallCatalogResponse)(nil),    // 9: weir.cluster.v1.InstallCatalogResponse
-	(*NotLeader)(nil),                 // 10: weir.cluster.v1.NotLeader
-	(*ProposeDeltaRequest)(nil),       // 11: weir.cluster.v1.ProposeDeltaRequest
-	(*DeltaCondition)(nil),            // 12: weir.cluster.v1.DeltaCondition
-	(*ProposeDeltaResponse)(nil),      // 13: weir.cluster.v1.ProposeDeltaResponse
-	(*WaitForVersionRequest)(nil),     // 14: weir.cluster.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),    // 15: weir.cluster.v1.WaitForVersionResponse
-	(*ReplicaEnd)(nil),                // 16: weir.cluster.v1.ReplicaEnd
-	(*ConfirmSettingsRequest)(nil),    // 17: weir.cluster.v1.ConfirmSettingsRequest
-	(*ConfirmSettingsResponse)(nil),   // 18: weir.cluster.v1.ConfirmSettingsResponse
-	(*FindExpiredOffsetRequest)(nil),  // 19: weir.cluster.v1.FindExpiredOffsetRequest
-	(*FindExpiredOffsetResponse)(nil), // 20: weir.cluster.v1.FindExpiredOffsetResponse
-	(*ReconcileLeadersRequest)(nil),   // 21: weir.cluster.v1.ReconcileLeadersRequest
-	(*ReconcileLeadersResponse)(nil),  // 22: weir.cluster.v1.ReconcileLeadersResponse
-	(*LeaderReport)(nil),              // 23: weir.cluster.v1.LeaderReport
-	(*TransferLeadersRequest)(nil),    // 24: weir.cluster.v1.TransferLeadersRequest
-	(*ControllerCall)(nil),            // 25: weir.cluster.v1.ControllerCall
-	(*RelayCallsRequest)(nil),         // 26: weir.cluster.v1.RelayCallsRequest
-	(*RelayCallsResponse)(nil),        // 27: weir.cluster.v1.RelayCallsResponse
-	(*LeaderTransfer)(nil),            // 28: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),   // 29: weir.cluster.v1.TransferLeadersResponse
-	(*CompareReplicasRequest)(nil),    // 30: weir.cluster.v1.CompareReplicasRequest
-	(*CompareReplicasResponse)(nil),   // 31: weir.cluster.v1.CompareReplicasResponse
-	(*ReplicaDigest)(nil),             // 32: weir.cluster.v1.ReplicaDigest
-	(*PrepareRecoveryRequest)(nil),    // 33: weir.cluster.v1.PrepareRecoveryRequest
-	(*PrepareRecoveryResponse)(nil),   // 34: weir.cluster.v1.PrepareRecoveryResponse
-	(*ForceSoleVoterRequest)(nil),     // 35: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),    // 36: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),   // 37: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil),  // 38: weir.cluster.v1.FindStoredOffsetResponse
-	(*UnverifiedRun)(nil),             // 39: weir.cluster.v1.UnverifiedRun
-	(*StoppedReplica)(nil),            // 40: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 41: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 42: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 43: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 44: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 45: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 46: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*CatalogPosition)(nil),           // 6: weir.cluster.v1.CatalogPosition
+	(*FetchCatalogRequest)(nil),       // 7: weir.cluster.v1.FetchCatalogRequest
+	(*FetchCatalogResponse)(nil),      // 8: weir.cluster.v1.FetchCatalogResponse
+	(*PagedState)(nil),                // 9: weir.cluster.v1.PagedState
+	(*FetchCatalogPageRequest)(nil),   // 10: weir.cluster.v1.FetchCatalogPageRequest
+	(*FetchCatalogPageResponse)(nil),  // 11: weir.cluster.v1.FetchCatalogPageResponse
+	(*InstallCatalogRequest)(nil),     // 12: weir.cluster.v1.InstallCatalogRequest
+	(*InstallCatalogResponse)(nil),    // 13: weir.cluster.v1.InstallCatalogResponse
+	(*NotLeader)(nil),                 // 14: weir.cluster.v1.NotLeader
+	(*ProposeDeltaRequest)(nil),       // 15: weir.cluster.v1.ProposeDeltaRequest
+	(*DeltaCondition)(nil),            // 16: weir.cluster.v1.DeltaCondition
+	(*ProposeDeltaResponse)(nil),      // 17: weir.cluster.v1.ProposeDeltaResponse
+	(*WaitForVersionRequest)(nil),     // 18: weir.cluster.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),    // 19: weir.cluster.v1.WaitForVersionResponse
+	(*ReplicaEnd)(nil),                // 20: weir.cluster.v1.ReplicaEnd
+	(*ConfirmSettingsRequest)(nil),    // 21: weir.cluster.v1.ConfirmSettingsRequest
+	(*ConfirmSettingsResponse)(nil),   // 22: weir.cluster.v1.ConfirmSettingsResponse
+	(*FindExpiredOffsetRequest)(nil),  // 23: weir.cluster.v1.FindExpiredOffsetRequest
+	(*FindExpiredOffsetResponse)(nil), // 24: weir.cluster.v1.FindExpiredOffsetResponse
+	(*ReconcileLeadersRequest)(nil),   // 25: weir.cluster.v1.ReconcileLeadersRequest
+	(*ReconcileLeadersResponse)(nil),  // 26: weir.cluster.v1.ReconcileLeadersResponse
+	(*LeaderReport)(nil),              // 27: weir.cluster.v1.LeaderReport
+	(*TransferLeadersRequest)(nil),    // 28: weir.cluster.v1.TransferLeadersRequest
+	(*ControllerCall)(nil),            // 29: weir.cluster.v1.ControllerCall
+	(*RelayCallsRequest)(nil),         // 30: weir.cluster.v1.RelayCallsRequest
+	(*RelayCallsResponse)(nil),        // 31: weir.cluster.v1.RelayCallsResponse
+	(*LeaderTransfer)(nil),            // 32: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),   // 33: weir.cluster.v1.TransferLeadersResponse
+	(*CompareReplicasRequest)(nil),    // 34: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),   // 35: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),             // 36: weir.cluster.v1.ReplicaDigest
+	(*PrepareRecoveryRequest)(nil),    // 37: weir.cluster.v1.PrepareRecoveryRequest
+	(*PrepareRecoveryResponse)(nil),   // 38: weir.cluster.v1.PrepareRecoveryResponse
+	(*ForceSoleVoterRequest)(nil),     // 39: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),    // 40: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),   // 41: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil),  // 42: weir.cluster.v1.FindStoredOffsetResponse
+	(*UnverifiedRun)(nil),             // 43: weir.cluster.v1.UnverifiedRun
+	(*StoppedReplica)(nil),            // 44: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 45: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 46: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 47: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 48: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 49: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 50: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
-	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	0,  // 1: weir.cluster.v1.FetchCatalogRequest.mode:type_name -> weir.cluster.v1.FetchCatalogRequest.Mode
-	1,  // 2: weir.cluster.v1.InstallCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 3: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	12, // 4: weir.cluster.v1.ProposeDeltaRequest.condition:type_name -> weir.cluster.v1.DeltaCondition
-	7,  // 5: weir.cluster.v1.ProposeDeltaResponse.changes:type_name -> weir.cluster.v1.FetchCatalogResponse
-	1,  // 6: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	16, // 7: weir.cluster.v1.WaitForVersionResponse.replica_end:type_name -> weir.cluster.v1.ReplicaEnd
-	1,  // 8: weir.cluster.v1.ConfirmSettingsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 9: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 10: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	23, // 11: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	43, // 12: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	44, // 13: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
-	1,  // 14: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	28, // 15: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	21, // 16: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
-	24, // 17: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
-	1,  // 18: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	45, // 19: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	46, // 20: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
-	1,  // 21: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	32, // 22: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	32, // 23: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 24: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 25: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 26: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	40, // 27: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	39, // 28: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
-	1,  // 29: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	25, // 30: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	22, // 31: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 32: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 33: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 34: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 35: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 36: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	14, // 37: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	17, // 38: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	19, // 39: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	21, // 40: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	24, // 41: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	41, // 42: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	26, // 43: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	30, // 44: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	33, // 45: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
-	35, // 46: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	37, // 47: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 48: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 49: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 50: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 51: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	13, // 52: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	15, // 53: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	18, // 54: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	20, // 55: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	22, // 56: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	29, // 57: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	42, // 58: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	27, // 59: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	31, // 60: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	34, // 61: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
-	36, // 62: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	38, // 63: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	48, // [48:64] is the sub-list for method output_type
-	32, // [32:48] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 0: weir.cluster.v1.JoinResponse.position:type_name -> weir.cluster.v1.CatalogPosition
+	1,  // 1: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	0,  // 2: weir.cluster.v1.FetchCatalogRequest.mode:type_name -> weir.cluster.v1.FetchCatalogRequest.Mode
+	9,  // 3: weir.cluster.v1.FetchCatalogResponse.paged_state:type_name -> weir.cluster.v1.PagedState
+	6,  // 4: weir.cluster.v1.FetchCatalogResponse.newest_position:type_name -> weir.cluster.v1.CatalogPosition
+	1,  // 5: weir.cluster.v1.FetchCatalogPageRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 6: weir.cluster.v1.InstallCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 7: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	16, // 8: weir.cluster.v1.ProposeDeltaRequest.condition:type_name -> weir.cluster.v1.DeltaCondition
+	8,  // 9: weir.cluster.v1.ProposeDeltaResponse.changes:type_name -> weir.cluster.v1.FetchCatalogResponse
+	1,  // 10: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	20, // 11: weir.cluster.v1.WaitForVersionResponse.replica_end:type_name -> weir.cluster.v1.ReplicaEnd
+	1,  // 12: weir.cluster.v1.ConfirmSettingsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 13: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 14: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	27, // 15: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
+	47, // 16: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	48, // 17: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	1,  // 18: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	32, // 19: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	25, // 20: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
+	28, // 21: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
+	1,  // 22: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	49, // 23: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	50, // 24: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	1,  // 25: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	36, // 26: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	36, // 27: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 28: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 29: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 30: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	44, // 31: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	43, // 32: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
+	1,  // 33: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	29, // 34: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	26, // 35: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 36: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 37: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	7,  // 38: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	10, // 39: weir.cluster.v1.ClusterService.FetchCatalogPage:input_type -> weir.cluster.v1.FetchCatalogPageRequest
+	12, // 40: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	15, // 41: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	18, // 42: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	21, // 43: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	23, // 44: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	25, // 45: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	28, // 46: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	45, // 47: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	30, // 48: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	34, // 49: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	37, // 50: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	39, // 51: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	41, // 52: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 53: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 54: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	8,  // 55: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	11, // 56: weir.cluster.v1.ClusterService.FetchCatalogPage:output_type -> weir.cluster.v1.FetchCatalogPageResponse
+	13, // 57: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	17, // 58: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	19, // 59: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	22, // 60: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	24, // 61: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	26, // 62: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	33, // 63: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	46, // 64: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	31, // 65: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	35, // 66: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	38, // 67: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	40, // 68: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	42, // 69: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	53, // [53:70] is the sub-list for method output_type
+	36, // [36:53] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -3258,15 +3598,15 @@ func file_weir_cluster_v1_cluster_proto_init() {
 	if File_weir_cluster_v1_cluster_proto != nil {
 		return
 	}
-	file_weir_cluster_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
-	file_weir_cluster_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	ClusterService_Identify_FullMethodName          = "/weir.cluster.v1.ClusterService/Identify"
 	ClusterService_Join_FullMethodName              = "/weir.cluster.v1.ClusterService/Join"
 	ClusterService_FetchCatalog_FullMethodName      = "/weir.cluster.v1.ClusterService/FetchCatalog"
+	ClusterService_FetchCatalogPage_FullMethodName  = "/weir.cluster.v1.ClusterService/FetchCatalogPage"
 	ClusterService_InstallCatalog_FullMethodName    = "/weir.cluster.v1.ClusterService/InstallCatalog"
 	ClusterService_ProposeDelta_FullMethodName      = "/weir.cluster.v1.ClusterService/ProposeDelta"
 	ClusterService_WaitForVersion_FullMethodName    = "/weir.cluster.v1.ClusterService/WaitForVersion"
@@ -50,6 +51,8 @@ type ClusterServiceClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// FetchCatalog returns the changes that the caller lacks.
 	FetchCatalog(ctx context.Context, in *FetchCatalogRequest, opts ...grpc.CallOption) (*FetchCatalogResponse, error)
+	// FetchCatalogPage returns a part of a state that FetchCatalog has announced.
+	FetchCatalogPage(ctx context.Context, in *FetchCatalogPageRequest, opts ...grpc.CallOption) (*FetchCatalogPageResponse, error)
 	// InstallCatalog hands the catalog to a node that follows a history from before a forced recovery.
 	InstallCatalog(ctx context.Context, in *InstallCatalogRequest, opts ...grpc.CallOption) (*InstallCatalogResponse, error)
 	// ProposeDelta commits a delta if the catalog has the expected version. Only the catalog's leader accepts it.
@@ -111,6 +114,16 @@ func (c *clusterServiceClient) FetchCatalog(ctx context.Context, in *FetchCatalo
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FetchCatalogResponse)
 	err := c.cc.Invoke(ctx, ClusterService_FetchCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) FetchCatalogPage(ctx context.Context, in *FetchCatalogPageRequest, opts ...grpc.CallOption) (*FetchCatalogPageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FetchCatalogPageResponse)
+	err := c.cc.Invoke(ctx, ClusterService_FetchCatalogPage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -260,6 +273,8 @@ type ClusterServiceServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// FetchCatalog returns the changes that the caller lacks.
 	FetchCatalog(context.Context, *FetchCatalogRequest) (*FetchCatalogResponse, error)
+	// FetchCatalogPage returns a part of a state that FetchCatalog has announced.
+	FetchCatalogPage(context.Context, *FetchCatalogPageRequest) (*FetchCatalogPageResponse, error)
 	// InstallCatalog hands the catalog to a node that follows a history from before a forced recovery.
 	InstallCatalog(context.Context, *InstallCatalogRequest) (*InstallCatalogResponse, error)
 	// ProposeDelta commits a delta if the catalog has the expected version. Only the catalog's leader accepts it.
@@ -305,6 +320,9 @@ func (UnimplementedClusterServiceServer) Join(context.Context, *JoinRequest) (*J
 }
 func (UnimplementedClusterServiceServer) FetchCatalog(context.Context, *FetchCatalogRequest) (*FetchCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchCatalog not implemented")
+}
+func (UnimplementedClusterServiceServer) FetchCatalogPage(context.Context, *FetchCatalogPageRequest) (*FetchCatalogPageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchCatalogPage not implemented")
 }
 func (UnimplementedClusterServiceServer) InstallCatalog(context.Context, *InstallCatalogRequest) (*InstallCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InstallCatalog not implemented")
@@ -416,6 +434,24 @@ func _ClusterService_FetchCatalog_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).FetchCatalog(ctx, req.(*FetchCatalogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_FetchCatalogPage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchCatalogPageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).FetchCatalogPage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_FetchCatalogPage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).FetchCatalogPage(ctx, req.(*FetchCatalogPageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -672,6 +708,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchCatalog",
 			Handler:    _ClusterService_FetchCatalog_Handler,
+		},
+		{
+			MethodName: "FetchCatalogPage",
+			Handler:    _ClusterService_FetchCatalogPage_Handler,
 		},
 		{
 			MethodName: "InstallCatalog",
