@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
@@ -47,4 +50,13 @@ func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement
 // FetchHistory is fetcher.Fetcher.FillLog.
 func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
 	return n.fetcher.FillLog(ctx, log)
+}
+
+func registerFetcherMetrics(factory promauto.Factory, n *Node) {
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_fetch_received_bytes_total", Help: "Bytes that the node fetched from others: missing ranges, repairs, key files and the answers to reads.",
+	}, func() float64 { return float64(n.fetcher.Stats().ReceivedBytes) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_fetch_sent_bytes_total", Help: "Bytes that other nodes fetched from the node, without snapshots.",
+	}, func() float64 { return float64(n.fetcher.Stats().SentBytes) })
 }

@@ -60,6 +60,7 @@ func newMetrics(n *Node) *metrics {
 		Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers.",
 	},
 		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes) })
+	registerFetcherMetrics(factory, n)
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "weir_peer_dropped_frames_total",
 		Help: "Frames for peers that a full queue or a broken connection discarded.",
