@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
@@ -28,6 +29,7 @@ func (n *Node) newFetcher() *fetcher.Fetcher {
 		OpenFile:          n.openKeyFileRequest,
 		GetHostedReplica:  n.FindReplicaID,
 		GetClusterVersion: n.config.GetClusterVersion,
+		GetMoveRateLimit:  n.getMoveRateLimit,
 		MemoryBytes:       budget.Fetches.ComputeBytes(n.config.MemoryLimit),
 		Logger:            n.config.Logger,
 	})
@@ -37,13 +39,14 @@ func (n *Node) newFetcher() *fetcher.Fetcher {
 func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement {
 	placements := make(map[ids.LogID]fetcher.Placement, len(logs))
 	isLocal := func(id ids.ReplicaID) bool { return id.Node() == n.config.NodeID }
-	for _, status := range n.ReplicaStatuses(logs...) {
-		placements[status.Log] = fetcher.Placement{
+	n.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
+		placements[log] = fetcher.Placement{
 			Replicas:      slices.DeleteFunc(slices.Clone(status.Configuration.Members()), isLocal),
 			Leader:        status.Leader.Node(),
+			VoterCount:    len(status.Configuration.Voters),
 			DefersHistory: status.DefersHistory,
 		}
-	}
+	})
 	return placements
 }
 

@@ -24,7 +24,7 @@ func (f *Fetcher) FetchChunk(ctx context.Context, log ids.LogID, nodes []ids.Nod
 
 // FetchAppliedChunk is FetchChunk for the frames that a snapshot can get too.
 func (f *Fetcher) FetchAppliedChunk(ctx context.Context, log ids.LogID, nodes []ids.NodeID, from store.Position) (store.Chunk, error) {
-	return f.fetchSingleChunk(ctx, nodes, transfer.PullRequest{Log: log, From: from, TargetIndex: 1})
+	return f.fetchSingleChunk(ctx, nodes, transfer.PullRequest{Log: log, From: from, TargetIndex: transfer.RangeOfAppliedFrames})
 }
 
 func (f *Fetcher) fetchSingleChunk(ctx context.Context, nodes []ids.NodeID, request transfer.PullRequest) (store.Chunk, error) {
@@ -90,8 +90,7 @@ func (f *Fetcher) serveRange(stream *transport.Stream, body []byte) error {
 		deadline := time.Now().Add(transfer.PullDuration)
 		position := request.From
 		for range transfer.MaxPullChunks {
-			sizeBytes := request.ComputeChunkBytes(request.EndByte, response.LimitChunkBytes())
-			sent, err := f.sendChunk(response, request, position, request.EndByte, sizeBytes)
+			sent, err := f.sendRangeChunk(response, request, position)
 			if err != nil || sent.Start != position || sent.End.Byte >= request.EndByte || time.Now().After(deadline) {
 				return transfer.ReplyContinue, nil, err
 			}
@@ -99,6 +98,23 @@ func (f *Fetcher) serveRange(stream *transport.Stream, body []byte) error {
 		}
 		return transfer.ReplyContinue, nil, nil
 	})
+}
+
+// sendRangeChunk sends the chunk of request at position from, which is paced if the request is for a move.
+func (f *Fetcher) sendRangeChunk(response *transfer.Response, request transfer.PullRequest, from store.Position) (store.Extent, error) {
+	limitBytes, bytesPerSecond := response.LimitChunkBytes(), 0.0
+	if request.TargetIndex == transfer.RangeOfMove {
+		bytesPerSecond = f.config.GetMoveRateLimit()
+	}
+	if bytesPerSecond > 0 {
+		limitBytes = min(limitBytes, transfer.ChunkBytes)
+	}
+	if err := response.WaitForPacer(); err != nil {
+		return store.Extent{}, err
+	}
+	sent, err := f.sendChunk(response, request, from, request.EndByte, request.ComputeChunkBytes(request.EndByte, limitBytes))
+	response.Pacer.RecordChunk(int(sent.End.Byte-sent.Start.Byte), 0, bytesPerSecond)
+	return sent, err
 }
 
 func (f *Fetcher) sendChunk(response *transfer.Response, request transfer.PullRequest, from store.Position, endByte uint64,
@@ -120,7 +136,7 @@ func (f *Fetcher) sendChunk(response *transfer.Response, request transfer.PullRe
 
 func (f *Fetcher) exportChunk(request transfer.PullRequest, from store.Position, buffer []byte) (store.Chunk, error) {
 	chunk, err := f.config.Store.Export(request.Log, from, buffer)
-	if len(chunk.Frames) > 0 || request.TargetIndex > 0 {
+	if len(chunk.Frames) > 0 || request.TargetIndex != transfer.RangeOfAnyFrames {
 		return chunk, err
 	}
 	// After store.ErrDiverged, the receiver checks whether its position follows the frames of another log.

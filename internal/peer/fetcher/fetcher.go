@@ -50,10 +50,14 @@ type Store interface {
 // Placement says where the history of a log is, as far as the local replica knows.
 type Placement struct {
 	// Replicas are the other members and the listed holders.
-	Replicas []ids.ReplicaID
-	Leader   ids.NodeID
+	Replicas   []ids.ReplicaID
+	Leader     ids.NodeID
+	VoterCount int
 	// DefersHistory means that the local replica is lent, and does not fill its missing ranges yet.
 	DefersHistory bool
+
+	// isMove means that as many reachable nodes as the log has voters have the range. The filler sets it.
+	isMove bool
 }
 
 func (p Placement) listNodes() (nodes []ids.NodeID) {
@@ -73,6 +77,8 @@ type Config struct {
 	// GetHostedReplica returns the ID of the node's replica of log, or 0.
 	GetHostedReplica  func(log ids.LogID) ids.ReplicaID
 	GetClusterVersion func() ids.ClusterVersion
+	// GetMoveRateLimit is that of snapshot.Config.
+	GetMoveRateLimit func() float64
 	// ListOtherSources, if not nil, returns the sources that are tried after the nodes. It must not block.
 	ListOtherSources func(log ids.LogID) []Source
 	// OpenFile, if not nil, serves FetchFiles.
@@ -169,7 +175,7 @@ func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 		node := next.claim.Node
 		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })
 		index := slices.IndexFunc(s.placement.Replicas, func(id ids.ReplicaID) bool { return id.Node() == node })
-		next.Source = &peerSource{fetcher: s.fetcher, replica: s.placement.Replicas[index]}
+		next.Source = &peerSource{fetcher: s.fetcher, replica: s.placement.Replicas[index], isMove: s.placement.isMove}
 	} else if len(s.others) > 0 {
 		next.Source, s.others = s.others[0], s.others[1:]
 	} else {

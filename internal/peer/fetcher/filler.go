@@ -183,6 +183,7 @@ func (s *filler) startTurns(ctx context.Context) {
 		waiting = slices.DeleteFunc(waiting, func(other *fillJob) bool { return other == job })
 		job.isRunning = true
 		s.running = append(s.running, job)
+		job.placement.isMove = job.placement.VoterCount > 1 && job.rank >= job.placement.VoterCount
 		go s.runTurn(ctx, job, job.placement, job.rank == uncountedRank, pieceCount)
 	}
 }

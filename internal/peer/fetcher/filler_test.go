@@ -143,3 +143,25 @@ func TestFillLogFetchesWhatIsReachableForALentReplica(t *testing.T) {
 		receiver.requireHistory(h)
 	})
 }
+
+func TestOnlyAFillThatRestoresNoRedundancyIsPaced(t *testing.T) {
+	const bytesPerSecond = 100_000
+	limitMoves := func(_ ids.NodeID, config *Config) { config.GetMoveRateLimit = func() float64 { return bytesPerSecond } }
+	for name, copyCount := range map[string]int{"repair": 2, "move": 3} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, limitMoves, func(t *testing.T, c *testCluster) {
+				h := newHistory(testLog, 1, 100, 100_000)
+				for _, source := range c.nodes[:copyCount] {
+					source.applyEntries(h, len(h.entries))
+				}
+				receiver := c.nodes[3]
+				receiver.installTail(testLog, c.nodes[0])
+				receiver.isDeferred.Store(false)
+				startTime := time.Now()
+				receiver.requireHistory(h)
+				actualRate := float64(receiver.Stats().ReceivedBytes) / time.Since(startTime).Seconds()
+				require.Equal(t, name == "move", actualRate < 1.2*3*bytesPerSecond, "actualRate=%f", actualRate)
+			})
+		})
+	}
+}

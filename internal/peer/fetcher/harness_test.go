@@ -145,6 +145,7 @@ func (c *testCluster) startNode(id ids.NodeID, addresses map[ids.NodeID]string, 
 		Store: n.engine, Scheduler: scheduler, MemoryBytes: 16 << 20, Logger: logger,
 		FindPlacements:    func(logs ...ids.LogID) map[ids.LogID]Placement { return n.findPlacements(len(addresses), logs) },
 		GetHostedReplica:  func(ids.LogID) ids.ReplicaID { return ids.NewReplicaID(id, 1) },
+		GetMoveRateLimit:  func() float64 { return 0 },
 		GetClusterVersion: func() ids.ClusterVersion { return ids.ClusterVersion4 },
 	}
 	if configure != nil {
@@ -177,7 +178,7 @@ func (c *testCluster) setLink(n *testNode, conditions network.Conditions) {
 }
 
 func (n *testNode) findPlacements(nodeCount int, logs []ids.LogID) map[ids.LogID]Placement {
-	placement := Placement{DefersHistory: n.isDeferred.Load()}
+	placement := Placement{VoterCount: 3, DefersHistory: n.isDeferred.Load()}
 	for id := ids.NodeID(1); int(id) <= nodeCount; id++ {
 		if id != n.id {
 			placement.Replicas = append(placement.Replicas, ids.NewReplicaID(id, 1))

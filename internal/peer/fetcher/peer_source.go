@@ -14,6 +14,7 @@ import (
 type peerSource struct {
 	fetcher *Fetcher
 	replica ids.ReplicaID
+	isMove  bool
 	// predictFileOffset is that of transfer.Pull for FetchFrames, and bytesPerSecond its expected rate or 0.
 	predictFileOffset func(streamByte uint64) uint64
 	bytesPerSecond    float64

@@ -203,8 +203,11 @@ func (p *peerSource) FetchFrames(
 	ctx context.Context, log ids.LogID, extent store.Extent, class iosched.Class, handle func(store.Chunk) error,
 ) error {
 	request := transfer.PullRequest{
-		Log: log, From: extent.Start, EndByte: extent.End.Byte, TargetIndex: 1, Urgent: class == iosched.WAL,
+		Log: log, From: extent.Start, EndByte: extent.End.Byte, TargetIndex: transfer.RangeOfAppliedFrames, Urgent: class == iosched.WAL,
 		ReceivedBytes: uint64(p.bytesPerSecond * chunkSizingSeconds),
+	}
+	if p.isMove {
+		request.TargetIndex = transfer.RangeOfMove
 	}
 	return p.fetcher.pullRange(ctx, p.replica.Node(), request, p.predictFileOffset, handle)
 }

@@ -40,7 +40,6 @@ type Manager struct {
 	sentBytes, receivedBytes atomic.Uint64
 	slots, urgentSlots       *semaphore.Weighted
 	installBytes             *semaphore.Weighted
-	moveLimiter              *rate.Limiter
 	installedCount           atomic.Uint64
 
 	mutex      sync.Mutex
@@ -62,7 +61,6 @@ func New(config Config) *Manager {
 		slots:        semaphore.NewWeighted(transferSlotCount),
 		urgentSlots:  semaphore.NewWeighted(transferSlotCount),
 		installBytes: semaphore.NewWeighted(installLimitBytes),
-		moveLimiter:  rate.NewLimiter(rate.Inf, transfer.MinChunkBytes),
 		recoveries:   make(map[ids.LogID]*recovery),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())

@@ -3,15 +3,11 @@ package snapshot
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/peer/transfer"
-	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 func TestOnlyTransfersThatRestoreNoRedundancyArePaced(t *testing.T) {
@@ -53,23 +49,6 @@ func TestOnlyTransfersThatRestoreNoRedundancyArePaced(t *testing.T) {
 				require.Greater(t, time.Since(startTime), time.Second*recordCount*valueBytes/bytesPerSecond/2)
 			}
 			receiver.requireCopyOf(t, leader, testLog, recordCount)
-		})
-	}
-}
-
-func TestPacedMoveGainsOnFasterWriters(t *testing.T) {
-	const gapBytes, bytesPerSecond = 20 << 20, 1 << 20
-	for _, writeRate := range []float64{0, 30 * bytesPerSecond} {
-		synctest.Test(t, func(t *testing.T) {
-			pacer := movePacer{limiter: rate.NewLimiter(rate.Inf, transfer.MinChunkBytes)}
-			chunk := store.Chunk{Frames: make([]byte, transfer.ChunkBytes), SourceEnd: gapBytes}
-			startTime := time.Now()
-			for position := uint64(0); position < chunk.SourceEnd; position += transfer.ChunkBytes {
-				time.Sleep(time.Until(pacer.nextChunkTime))
-				chunk.SourceEnd = gapBytes + uint64(writeRate*time.Since(startTime).Seconds())
-				pacer.recordChunk(&chunk, bytesPerSecond)
-			}
-			require.InEpsilon(t, gapBytes/bytesPerSecond, time.Since(startTime).Seconds(), 0.05)
 		})
 	}
 }

@@ -23,7 +23,6 @@ type servedPull struct {
 	request  transfer.PullRequest
 	position store.Position // the end of the chunks sent so far
 	response *transfer.Response
-	pacer    movePacer
 	// rateLimit is Config.GetMoveRateLimit as of the current round if the pull is a move, and otherwise 0.
 	rateLimit float64
 	// unsentTrim is zero after the first chunk.
@@ -44,7 +43,6 @@ func (m *Manager) serveRequest(stream *transport.Stream, body []byte, tail *tail
 	}
 	return m.config.Endpoint.Respond(stream, request.Urgent, func(response *transfer.Response) (transfer.ReplyKind, []byte, error) {
 		pull := &servedPull{manager: m, peer: stream.Peer(), response: response, request: request, position: request.From}
-		pull.pacer.limiter = m.moveLimiter
 		pull.tailRequest, pull.allowsTail = tail, tail != nil && m.config.Store.CanCreateTail(request.Log)
 		return pull.sendRounds()
 	})
@@ -78,7 +76,7 @@ func (p *servedPull) sendRounds() (transfer.ReplyKind, []byte, error) {
 			final, stopByte = false, p.tailRequest.AcknowledgedByte
 		}
 		for p.position.Byte < stopByte {
-			isExpired := time.Now().After(deadline) && p.pacer.creditBytes == 0
+			isExpired := time.Now().After(deadline) && !p.response.Pacer.HasCredit()
 			if !final && (chunkCount >= transfer.MaxPullChunks || isExpired) {
 				return transfer.ReplyContinue, nil, nil
 			}
@@ -130,7 +128,7 @@ func (p *servedPull) computeChunkBytes(endByte uint64, limitBytes int) int {
 // sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
 // unless retention made the source skip forward.
 func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
-	if err := p.waitForPacer(); err != nil {
+	if err := p.response.WaitForPacer(); err != nil {
 		return false, err
 	}
 	read := transfer.Read{
@@ -146,7 +144,7 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		}
 		skipped = chunk.Start.Byte > p.position.Byte
 		p.position = chunk.End
-		p.pacer.recordChunk(&chunk, p.rateLimit)
+		p.response.Pacer.RecordChunk(len(chunk.Frames), chunk.SourceEnd, p.rateLimit)
 		p.manager.sentBytes.Add(uint64(len(chunk.Frames)))
 		// The export has shown that the receiver's bytes do not contradict this stream.
 		return chunk, p.takeTrim(), nil

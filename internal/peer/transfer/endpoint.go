@@ -57,6 +57,7 @@ type Endpoint struct {
 	handlers   map[RequestKind]Handler
 
 	streams                  streamPool
+	moveLimiter              *rate.Limiter
 	pipelineCount, pullCount atomic.Int64
 
 	// mutex guards the next fields, and is never held across I/O.
@@ -70,13 +71,14 @@ func New(config Config) *Endpoint {
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, 3*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Endpoint{
-		config:    config,
-		startTime: time.Now(),
-		warnings:  rate.Sometimes{First: 1, Interval: 10 * time.Second},
-		handlers:  make(map[RequestKind]Handler),
-		streams:   streamPool{transport: config.Transport},
-		sources:   make(map[ids.NodeID]*sourceNode),
-		claims:    make(map[*Claim]struct{}),
+		config:      config,
+		startTime:   time.Now(),
+		moveLimiter: rate.NewLimiter(rate.Inf, MinChunkBytes),
+		warnings:    rate.Sometimes{First: 1, Interval: 10 * time.Second},
+		handlers:    make(map[RequestKind]Handler),
+		streams:     streamPool{transport: config.Transport},
+		sources:     make(map[ids.NodeID]*sourceNode),
+		claims:      make(map[*Claim]struct{}),
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e

@@ -12,6 +12,15 @@ import (
 // chunkDivisor is the inverse of the share of a transfer in one chunk. An interruption loses about one.
 const chunkDivisor = 256
 
+// The values of PullRequest.TargetIndex for a range.
+const (
+	// RangeOfAnyFrames accepts frames that the source has not applied.
+	RangeOfAnyFrames = iota
+	RangeOfAppliedFrames
+	// RangeOfMove is RangeOfAppliedFrames for a copy that restores no redundancy.
+	RangeOfMove
+)
+
 // PullRequest asks for the stream of a log from a position on.
 type PullRequest struct {
 	Kind   RequestKind
@@ -19,7 +28,7 @@ type PullRequest struct {
 	// IsRange asks for frames and no checkpoint.
 	IsRange bool
 	Log     ids.LogID
-	// TargetIndex is the lowest index of a useful checkpoint. With IsRange, any value above 0 asks for applied frames only.
+	// TargetIndex is the lowest index of a useful checkpoint. With IsRange, it is RangeOfAnyFrames or a related constant.
 	TargetIndex uint64
 	From        store.Position
 	// EndByte is the frame boundary at which a range ends, or 0 for one chunk. A source of v0.3.0 always sends one chunk.

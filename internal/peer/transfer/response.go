@@ -24,6 +24,7 @@ const (
 
 // Response is the source's side of one request. One goroutine owns it.
 type Response struct {
+	Pacer     MovePacer
 	endpoint  *Endpoint
 	stream    *transport.Stream
 	pullCount int
@@ -33,7 +34,7 @@ type Response struct {
 // Respond calls send if the source has room for another request, and writes its result as the last reply. It returns an
 // error only if the stream is unusable; a failed write of a chunk shows as the failure of the last write.
 func (e *Endpoint) Respond(stream *transport.Stream, isUrgent bool, send func(*Response) (ReplyKind, []byte, error)) error {
-	r := &Response{endpoint: e, stream: stream}
+	r := &Response{Pacer: MovePacer{limiter: e.moveLimiter}, endpoint: e, stream: stream}
 	kind, payload, err := r.sendAdmitted(isUrgent, send)
 	if errors.Is(err, store.ErrDiverged) {
 		kind = ReplyDiverged

@@ -97,7 +97,7 @@ func (c *Claim) GetRate() float64 {
 	return c.endpoint.findSourceNode(c.Node).getRate()
 }
 
-// RecordRate notes that the source has sent sizeBytes within duration, without being paced. It reports whether that shows the
+// RecordRate notes that the source has sent sizeBytes within duration. It reports whether that shows the
 // source to be slow, which ClaimSource did not know.
 func (c *Claim) RecordRate(sizeBytes uint64, duration time.Duration) (hasBecomeSlow bool) {
 	// The rate of a short transfer is that of its round trip.
