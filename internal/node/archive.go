@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,6 +61,23 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 			"archive", id, "log", origin.LogName, "cause", origin.Cause)
 	}
 	return n.deleteReplica(origin.Log)
+}
+
+// dropMissingHistory makes the local replica of log begin after its last missing range, which no other replica could then
+// copy. It first archives the stored records before that range.
+func (n *Node) dropMissingHistory(ctx context.Context, log ids.LogID, logName string) error {
+	prefix, err := n.engine.FindPrefix(log)
+	if err != nil {
+		return err
+	}
+	if len(prefix.Extents()) > 0 {
+		id, err := n.archives.CopyRuns(archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery}, prefix)
+		if err != nil {
+			return err
+		}
+		n.config.Logger.Warn("archived the records before the missing ones of a recovered log; see 'weir archive'", "archive", id, "log", logName)
+	}
+	return n.engine.DropMissingHistory(ctx, log)
 }
 
 // archiveRunsAfterDamage copies the intact records that damage separates from the end of the local replica of log, before

@@ -25,6 +25,8 @@ type StoredOffsets struct {
 	Extent store.Extent
 	// Trimmed is the offset below which the files show that retention has removed all records.
 	Trimmed uint64
+	// MissingEnd is the offset after the last range of which the node has no copy, or 0.
+	MissingEnd uint64
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
 	// IsSoleVoter means that the replica is its own quorum, so no other leader can have replaced its durable entries.
@@ -35,8 +37,11 @@ type StoredOffsets struct {
 
 // FindUnverifiedStart returns the store's first offset if neither a replica's state, nor a recorded trim, nor the
 // retention of settings at now explains why it has no earlier records, and otherwise 0.
-// The files of those records may have been lost.
+// The files of those records may have been lost. A store with missing ranges begins, in this sense, after the last.
 func (o StoredOffsets) FindUnverifiedStart(settings catalog.Settings, now time.Time) uint64 {
+	if o.MissingEnd > 0 {
+		return o.MissingEnd
+	}
 	start := o.Extent.Start
 	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
 	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
@@ -67,6 +72,10 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 		if err != nil {
 			return offsets, err
 		}
+	}
+	offsets.MissingEnd, err = n.engine.FindMissingEnd(log)
+	if err != nil {
+		return offsets, err
 	}
 	offsets.Extent, err = n.engine.FindStoredExtent(log)
 	offsets.Store = offsets.Extent.End.Offset
@@ -102,9 +111,10 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
-// It fails if the log would continue before minOffset, because consumers would not learn of the reused offsets.
+// It fails if the log would continue before planned.Offset, or lacks records after planned.LostPrefixEnd, because consumers
+// would not learn of that.
 func (n *Node) ForceSoleVoter(
-	ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, minOffset, minGeneration uint64,
+	ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, planned catalog.Recovery, minGeneration uint64,
 ) error {
 	if err := n.restartDamagedReplica(log); err != nil {
 		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
@@ -117,9 +127,17 @@ func (n *Node) ForceSoleVoter(
 		return err
 	}
 	endOffset := max(offsets.Store, offsets.Replica)
-	if endOffset < minOffset {
+	if endOffset < planned.Offset {
 		return fmt.Errorf("%w: the records of log %q end at offset %d, before the planned offset %d; repeat the command",
-			catalog.ErrPrecondition, logName, endOffset, minOffset)
+			catalog.ErrPrecondition, logName, endOffset, planned.Offset)
+	}
+	if offsets.MissingEnd > planned.LostPrefixEnd {
+		return fmt.Errorf("%w: the replica of log %q lacks records before offset %d; repeat the command",
+			catalog.ErrPrecondition, logName, offsets.MissingEnd)
+	} else if offsets.MissingEnd > 0 {
+		if err := n.dropMissingHistory(ctx, log, logName); err != nil {
+			return fmt.Errorf("remove the records of log=%d before offset=%d: %w", log, offsets.MissingEnd, err)
+		}
 	}
 	if err := n.archiveRunsAfterDamage(log, logName, endOffset); err != nil {
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)

@@ -110,6 +110,10 @@ type damagedTailSource struct {
 	damage func(file vfs.File, frameOffset int64) error
 }
 
+func (damagedTailSource) ListExtractedMissingRanges(ids.LogID, map[uint64]store.Extent) map[uint64][]store.Extent {
+	return nil
+}
+
 func (damagedTailSource) MoveStores(ids.LogID, string) error { return nil }
 
 func (s damagedTailSource) ExtractRecords(

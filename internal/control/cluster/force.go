@@ -44,6 +44,10 @@ func (s *session) reportRecords(
 		// A node that has joined again has no replica of the log whose store it has inherited.
 		removePeers := s.node.AddTemporaryPeers(addresses)
 		defer removePeers()
+		// UnverifiedFirstOffset reports the ranges that stay missing.
+		if err := s.node.FetchHistory(ctx, log); err != nil {
+			s.logger.Warn("cannot fetch the missing records of a log for its recovery", "log_id", log, "error", err)
+		}
 		err := s.node.RepairRecords(ctx, log, sources...)
 		if offset, isDamage := node.FindDamagedOffset(err); isDamage && request.AcceptDamage {
 			response.DamagedOffset = &offset
@@ -127,17 +131,18 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
 		log)
-	var minOffset, minGeneration uint64
+	var planned catalog.Recovery
+	var minGeneration uint64
 	if log == ids.CatalogLog {
 		s.replacedHistoryID.Store(new(s.Catalog().HistoryID()))
 	} else if len(entry.Recoveries) > 0 {
-		minOffset = entry.Recoveries[len(entry.Recoveries)-1].Offset
+		planned = entry.Recoveries[len(entry.Recoveries)-1]
 		minGeneration = uint64(len(entry.Recoveries))
 		if err := s.adoptLastRecovery(entry); err != nil {
 			return err
 		}
 	}
-	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, minOffset, minGeneration)
+	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, planned, minGeneration)
 	if log != ids.CatalogLog {
 		return err
 	}

@@ -91,7 +91,27 @@ func (s *Service) planRecovery(
 	}
 	survivor := plan.Survivor.Node()
 	plan.endOffset = findEndOffset(offsets[survivor])
+	if err := s.completeHistory(ctx, plan); err != nil {
+		return nil, err
+	}
 	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
+}
+
+// completeHistory lets a survivor that has taken a tail fetch the earlier records, and updates its first offset in plan.
+func (s *Service) completeHistory(ctx context.Context, plan *recoveryPlan) error {
+	log, survivor := plan.view.log.ID, plan.Survivor.Node()
+	stored := plan.offsets[survivor]
+	if stored.GetUnverifiedFirstOffset() == 0 || stored.GetReplicaNextOffset() == 0 {
+		return nil
+	}
+	if _, err := s.cluster.Recovery.RepairSurvivor(ctx, log, survivor, plan.reachableNodes, true); err != nil {
+		return err
+	}
+	offsets, err := s.cluster.Recovery.FindStoredOffsets(ctx, log, []ids.NodeID{survivor}, forcedrecovery.DryRun{}, recoveryTimeout)
+	if err == nil {
+		stored.UnverifiedFirstOffset = offsets[survivor].GetUnverifiedFirstOffset()
+	}
+	return err
 }
 
 // findEndOffset returns the end of the records that a node has in its store and its entries together.
@@ -193,7 +213,8 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 	// The last entry tells nothing about a store, and that of a chosen survivor may advance.
 	survivor := plan.Survivor.Node()
 	offsets, err := s.cluster.Recovery.FindStoredOffsets(ctx, log.ID, []ids.NodeID{survivor}, forcedrecovery.DryRun{}, recoveryTimeout)
-	if err == nil && findEndOffset(offsets[survivor]) < min(plan.Offset, plan.endOffset) {
+	lacksMore := offsets[survivor].GetUnverifiedFirstOffset() > plan.offsets[survivor].GetUnverifiedFirstOffset()
+	if err == nil && (findEndOffset(offsets[survivor]) < min(plan.Offset, plan.endOffset) || lacksMore) {
 		return errChanged
 	}
 	return err

@@ -34,6 +34,7 @@ var ErrNotFound = errors.New("archive not found")
 type Source interface {
 	ExtractRecords(log ids.LogID, destination *store.Directory) (
 		extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error)
+	ListExtractedMissingRanges(log ids.LogID, extents map[uint64]store.Extent) map[uint64][]store.Extent
 	MoveStores(log ids.LogID, destination string) error
 }
 
@@ -81,6 +82,8 @@ func (d *Directory) loadManifest(id string) (manifest Manifest) {
 
 func (d *Directory) saveManifest(id string, manifest Manifest) error {
 	switch {
+	case len(manifest.MissingRanges) > 0:
+		manifest.FormatVersion = manifestVersion
 	case !manifest.mayHaveRecords() || len(manifest.Cursors)+len(manifest.Gaps) == 0:
 		manifest.FormatVersion, manifest.Cursors, manifest.Gaps = 1, nil, nil
 	case len(manifest.Gaps) == 0:
@@ -189,6 +192,7 @@ func (d *Directory) extractRecords(id string, origin Origin, source Source) (Man
 	}
 	defer stores.Close()
 	manifest.Extents, manifest.Cursors, manifest.Gaps, err = source.ExtractRecords(origin.Log, stores)
+	manifest.MissingRanges = source.ListExtractedMissingRanges(origin.Log, manifest.Extents)
 	return manifest, err
 }
 

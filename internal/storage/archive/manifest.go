@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// manifestVersion 2 adds Cursors, and 3 adds Gaps.
+// manifestVersion 2 adds Cursors, and 3 adds Gaps and MissingRanges.
 const manifestVersion = 3
 
 // Cause names the operation that removed a replica.
@@ -46,6 +48,8 @@ type Manifest struct {
 	Cursors map[string]uint64 `json:"cursors,omitempty"`
 	// Gaps has the offsets that the log has skipped. It is empty below cluster version 4.
 	Gaps sequencer.Gaps `json:"gaps,omitempty"`
+	// MissingRanges has the parts of Extents of which the replica had no copy. It is empty below cluster version 4.
+	MissingRanges map[uint64][]store.Extent `json:"missing_ranges,omitempty"`
 	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
 	Checksum uint32 `json:"checksum"`
 	// Err is why the file could not be loaded. All other fields are then zero.
@@ -54,7 +58,7 @@ type Manifest struct {
 
 // ComputeOffsets returns the bounds of the archive's records, [first, next). They are equal if there is none.
 func (m *Manifest) ComputeOffsets() (first, next uint64) {
-	for _, extent := range m.Extents {
+	for _, extent := range m.iterateLocalExtents {
 		start := max(extent.Start.Offset, m.SharedOffset)
 		if start >= extent.End.Offset {
 			continue
@@ -65,6 +69,17 @@ func (m *Manifest) ComputeOffsets() (first, next uint64) {
 		next = max(next, extent.End.Offset)
 	}
 	return first, next
+}
+
+// iterateLocalExtents yields the parts of Extents without MissingRanges, with their generations, in ascending order.
+func (m *Manifest) iterateLocalExtents(yield func(uint64, store.Extent) bool) {
+	for _, generation := range slices.Sorted(maps.Keys(m.Extents)) {
+		for _, extent := range m.Extents[generation].Subtract(m.MissingRanges[generation]) {
+			if !yield(generation, extent) {
+				return
+			}
+		}
+	}
 }
 
 // mayHaveRecords is also true for a manifest that could not be loaded.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -53,8 +51,7 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 	from = manifest.findOffset(from)
 	var records []record.Stored
 	// Stores may overlap. The replica's own come first, because their records are known to be committed.
-	for _, generation := range slices.Sorted(maps.Keys(manifest.Extents)) {
-		extent := manifest.Extents[generation]
+	for generation, extent := range manifest.iterateLocalExtents {
 		if len(records) == 0 && extent.Start.Offset <= from && from < extent.End.Offset {
 			if generation >= store.FirstRunGeneration && !includesUnverified {
 				return nil, fmt.Errorf("offsets %d to %d of archive %s adjoin damage: %w", from, extent.End.Offset-1, id, ErrUnverified)
@@ -80,8 +77,10 @@ func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) 
 	gapStart := max(from, manifest.SharedOffset)
 	replayed, hasReplayed := manifest.Extents[store.ReplayedGeneration]
 	hasWAL := !hasReplayed || replayed.End.Byte > 0
-	for generation, extent := range manifest.Extents {
-		isFirstStore := !isRunGeneration(generation) && gapEnd == firstOffset && extent.Start.Offset == firstOffset
+	for generation, extent := range manifest.iterateLocalExtents {
+		// Retention explains only what precedes a store, and not its missing ranges.
+		isFirstStore := !isRunGeneration(generation) && gapEnd == firstOffset && extent.Start.Offset == firstOffset &&
+			len(manifest.MissingRanges) == 0
 		switch {
 		case extent.End.Offset <= gapEnd:
 			gapStart = max(gapStart, extent.End.Offset)
@@ -151,7 +150,7 @@ func isRunGeneration(generation uint64) bool {
 // findOffset returns the archive's first offset that is at least from, or math.MaxUint64.
 func (m *Manifest) findOffset(from uint64) uint64 {
 	offset := uint64(math.MaxUint64)
-	for _, extent := range m.Extents {
+	for _, extent := range m.iterateLocalExtents {
 		if start := max(from, m.SharedOffset, extent.Start.Offset); start < extent.End.Offset {
 			offset = min(offset, start)
 		}

@@ -6,6 +6,8 @@
 // gives ErrInvalid. The entries are derived from the segments' files: the caller never needs to sync them, compares them with
 // the files after Open, and rebuilds them after ErrInvalid.
 //
+// The entry of a missing range shrinks as fetched segments are inserted after it (insert.go).
+//
 // The header has the log's first offset, which is not derived. Only it tells a trimmed segment from a lost one, once the
 // checkpoint is gone. docs/storage-format.md has the byte layout.
 //

@@ -135,3 +135,58 @@ func TestSearchNextToThePreviousResultReadsFewEntries(t *testing.T) {
 		require.LessOrEqual(t, file.readCount, 3)
 	}
 }
+
+func TestManifestMatchesAListWhileRangesAreFilledFromTheirEnds(t *testing.T) {
+	const rangeLength = 300
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		file := &memoryFile{}
+		m := New(file, testLog)
+		var expected []Entry
+		var high int
+		isRange := func(entry Entry) bool { return entry.Salt == 0 }
+		for range 1500 {
+			switch index := random.IntN(len(expected) + 1); {
+			case random.IntN(50) == 0 || len(expected) == 0:
+				added := buildEntries(high, high+rangeLength+3)
+				added[rangeLength-1].Start, added[rangeLength-1].Salt = added[0].Start, 0
+				high += len(added)
+				require.NoError(t, m.Append(added[rangeLength-1:]))
+				expected = append(expected, added[rangeLength-1:]...)
+			case random.IntN(100) == 0:
+				m.RemoveFirst(index / 2)
+				expected = expected[index/2:]
+			case slices.ContainsFunc(expected[index:], isRange):
+				index += slices.IndexFunc(expected[index:], isRange)
+				number := int(expected[index].End.Byte / 100)
+				fetched := buildEntries(number-1, number)[0]
+				require.NoError(t, m.ReplaceEnd(index, fetched))
+				expected[index].End = fetched.Start
+				expected = slices.Insert(expected, index+1, fetched)
+				expected = slices.DeleteFunc(expected, func(entry Entry) bool { return entry.Start == entry.End })
+			}
+			if random.IntN(20) == 0 {
+				m = Open(file, testLog, expected[0].Start, acceptAll)
+				require.True(t, slices.Equal(expected, listEntries(t, m)), "seed=%d", seed)
+			}
+		}
+		require.True(t, slices.Equal(expected, listEntries(t, m)), "seed=%d", seed)
+	}
+}
+
+func TestFillingALongRangeTakesLinearTime(t *testing.T) {
+	const segmentCount = 100_000
+	writeCount := 0
+	file := &memoryFile{failWrite: func() bool {
+		writeCount++
+		return false
+	}}
+	m := New(file, testLog)
+	require.NoError(t, m.Append([]Entry{{Start: buildEntries(0, 1)[0].Start, End: buildEntries(segmentCount, segmentCount+1)[0].Start}}))
+	for number := segmentCount - 1; number >= 0; number-- {
+		require.NoError(t, m.ReplaceEnd(0, buildEntries(number, number+1)[0]))
+	}
+	require.Less(t, writeCount, segmentCount*11/10)
+	require.Less(t, len(file.data), 3*segmentCount*EntrySize)
+	require.True(t, slices.Equal(buildEntries(0, segmentCount), listEntries(t, m)))
+}

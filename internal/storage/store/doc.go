@@ -16,6 +16,9 @@
 // and nothing is discarded to match a checkpoint. Write skips the frames that the store already has, and
 // readers name the position up to which they may read. Frames beyond a hole stay in place too (beyond_end.go).
 //
+// A store that takes a tail skips a part of the stream (missing.go). A query that depends on that range gives ErrNotLocal,
+// until fetched frames fill it from its end (piece.go).
+//
 // # Files
 //
 // All logs share one directory. The stream is cut into segments, whose names hold their start position and

@@ -57,14 +57,31 @@ func (s *Store) ListMissingRanges(extent Extent) (missing []Extent) {
 	return missing
 }
 
+// ListMissingRanges is Store.ListMissingRanges for a store that is not open, and that extent would open. It reads no file.
+func (d *Directory) ListMissingRanges(name Name, extent Extent) (missing []Extent) {
+	names := slices.DeleteFunc(d.listUnopened(name), func(segment segmentName) bool { return !extent.Contains(segment.start) })
+	names = append(names, segmentName{start: extent.End})
+	for index, current := range names {
+		if current.salt == missingSalt {
+			missing = append(missing, Extent{Start: current.start, End: names[index+1].start})
+		}
+	}
+	return missing
+}
+
 // ListLocalExtents returns the parts of extent between its missing ranges, in stream order. The first and the last may be
 // empty, and so may one between two adjacent ranges. It does not block.
-func (s *Store) ListLocalExtents(extent Extent) (local []Extent) {
-	for _, missing := range s.ListMissingRanges(extent) {
-		local = append(local, Extent{Start: extent.Start, End: missing.Start})
-		extent.Start = missing.End
+func (s *Store) ListLocalExtents(extent Extent) []Extent {
+	return extent.Subtract(s.ListMissingRanges(extent))
+}
+
+// Subtract returns the parts of e before, between and after ranges, which lie within it in stream order.
+func (e Extent) Subtract(ranges []Extent) (local []Extent) {
+	for _, missing := range ranges {
+		local = append(local, Extent{Start: e.Start, End: missing.Start})
+		e.Start = missing.End
 	}
-	return append(local, extent)
+	return append(local, e)
 }
 
 // updateMissingRanges makes s.missing agree with the start of the store and its resident segments. It requires mutex.
