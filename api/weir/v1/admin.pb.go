@@ -3150,10 +3150,12 @@ func (x *GetStatusResponse) GetNoSpareLogCount() uint32 {
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects the replicas to report. Empty selects all.
-	LogIds        []uint64 `protobuf:"varint,1,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
-	OmitReplicas  bool     `protobuf:"varint,2,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogIds       []uint64 `protobuf:"varint,1,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	OmitReplicas bool     `protobuf:"varint,2,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
+	// Lets the node report replicas in replica_table instead of replicas.
+	AcceptsReplicaTable bool `protobuf:"varint,3,opt,name=accepts_replica_table,json=acceptsReplicaTable,proto3" json:"accepts_replica_table,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -3200,12 +3202,20 @@ func (x *GetNodeStatusRequest) GetOmitReplicas() bool {
 	return false
 }
 
+func (x *GetNodeStatusRequest) GetAcceptsReplicaTable() bool {
+	if x != nil {
+		return x.AcceptsReplicaTable
+	}
+	return false
+}
+
 type GetNodeStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Replicas []*ReplicaStatus       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What the node has counted or been told in the last 5 s. It is set only if log_ids is empty.
 	Outcomes      *AppendOutcomes `protobuf:"bytes,3,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	ReplicaTable  *ReplicaTable   `protobuf:"bytes,4,opt,name=replica_table,json=replicaTable,proto3" json:"replica_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3261,6 +3271,93 @@ func (x *GetNodeStatusResponse) GetOutcomes() *AppendOutcomes {
 	return nil
 }
 
+func (x *GetNodeStatusResponse) GetReplicaTable() *ReplicaTable {
+	if x != nil {
+		return x.ReplicaTable
+	}
+	return nil
+}
+
+// ReplicaTable has replicas that follow a leader and have applied what they know to be committed. All lists but statuses
+// have one element for each replica, in the order of their log IDs.
+type ReplicaTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The distinct statuses, without their log IDs, terms, positions, sizes and limits.
+	Statuses []*ReplicaStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// The difference from the previous log ID, or from 0.
+	LogIdIncrements []uint64 `protobuf:"varint,2,rep,packed,name=log_id_increments,json=logIdIncrements,proto3" json:"log_id_increments,omitempty"`
+	StatusIndexes   []uint32 `protobuf:"varint,3,rep,packed,name=status_indexes,json=statusIndexes,proto3" json:"status_indexes,omitempty"`
+	CommitIndexes   []uint64 `protobuf:"varint,4,rep,packed,name=commit_indexes,json=commitIndexes,proto3" json:"commit_indexes,omitempty"`
+	CommittedBytes  []uint64 `protobuf:"varint,5,rep,packed,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReplicaTable) Reset() {
+	*x = ReplicaTable{}
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTable) ProtoMessage() {}
+
+func (x *ReplicaTable) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTable.ProtoReflect.Descriptor instead.
+func (*ReplicaTable) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ReplicaTable) GetStatuses() []*ReplicaStatus {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+func (x *ReplicaTable) GetLogIdIncrements() []uint64 {
+	if x != nil {
+		return x.LogIdIncrements
+	}
+	return nil
+}
+
+func (x *ReplicaTable) GetStatusIndexes() []uint32 {
+	if x != nil {
+		return x.StatusIndexes
+	}
+	return nil
+}
+
+func (x *ReplicaTable) GetCommitIndexes() []uint64 {
+	if x != nil {
+		return x.CommitIndexes
+	}
+	return nil
+}
+
+func (x *ReplicaTable) GetCommittedBytes() []uint64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return nil
+}
+
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every log.
@@ -3271,7 +3368,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3380,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3393,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -3316,7 +3413,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3425,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3438,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -3368,7 +3465,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3477,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3490,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -3424,7 +3521,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3533,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3546,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3492,7 +3589,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3601,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3614,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3550,7 +3647,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3659,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3672,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3595,7 +3692,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3704,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3717,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3654,7 +3751,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3763,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3776,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3769,7 +3866,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3878,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3891,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3819,7 +3916,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3928,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3941,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type ClearFaultsRequest struct {
@@ -3856,7 +3953,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3965,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3978,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3899,7 +3996,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4008,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4021,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type InjectPowerLossRequest struct {
@@ -3936,7 +4033,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3948,7 +4045,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3961,7 +4058,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -3979,7 +4076,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4088,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4101,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type InitClusterRequest struct {
@@ -4015,7 +4112,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4124,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4137,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type InitClusterResponse struct {
@@ -4054,7 +4151,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4163,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4176,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -4104,7 +4201,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4213,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4226,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type ListNodesResponse struct {
@@ -4141,7 +4238,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4250,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4263,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -4187,7 +4284,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4296,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4309,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -4237,7 +4334,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4249,7 +4346,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4262,7 +4359,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type DecommissionNodeRequest struct {
@@ -4274,7 +4371,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4383,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4396,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -4317,7 +4414,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4426,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4439,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -4356,7 +4453,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4465,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4478,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Grant) GetRight() Right {
@@ -4410,7 +4507,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4519,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4532,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Token) GetName() string {
@@ -4471,7 +4568,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4483,7 +4580,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4496,7 +4593,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4530,7 +4627,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4542,7 +4639,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,7 +4652,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4573,7 +4670,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4682,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4695,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 type ListTokensResponse struct {
@@ -4610,7 +4707,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +4719,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +4732,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4654,7 +4751,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4763,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4776,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4700,7 +4797,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4809,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4822,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -5025,14 +5122,22 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x12selected_log_count\x18\x0e \x01(\rR\x10selectedLogCount\x12,\n" +
 	"\x12min_history_copies\x18\x0f \x01(\rR\x10minHistoryCopies\x122\n" +
 	"\x15missing_history_bytes\x18\x10 \x01(\x04R\x13missingHistoryBytes\x12+\n" +
-	"\x12no_spare_log_count\x18\x11 \x01(\rR\x0fnoSpareLogCount\"T\n" +
+	"\x12no_spare_log_count\x18\x11 \x01(\rR\x0fnoSpareLogCount\"\x88\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x17\n" +
 	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12#\n" +
-	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\"\xad\x01\n" +
+	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\x122\n" +
+	"\x15accepts_replica_table\x18\x03 \x01(\bR\x13acceptsReplicaTable\"\xe9\x01\n" +
 	"\x15GetNodeStatusResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\v2\x13.weir.v1.NodeStatusR\x06status\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.weir.v1.ReplicaStatusR\breplicas\x123\n" +
-	"\boutcomes\x18\x03 \x01(\v2\x17.weir.v1.AppendOutcomesR\boutcomes\"#\n" +
+	"\boutcomes\x18\x03 \x01(\v2\x17.weir.v1.AppendOutcomesR\boutcomes\x12:\n" +
+	"\rreplica_table\x18\x04 \x01(\v2\x15.weir.v1.ReplicaTableR\freplicaTable\"\xe5\x01\n" +
+	"\fReplicaTable\x122\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x16.weir.v1.ReplicaStatusR\bstatuses\x12*\n" +
+	"\x11log_id_increments\x18\x02 \x03(\x04R\x0flogIdIncrements\x12%\n" +
+	"\x0estatus_indexes\x18\x03 \x03(\rR\rstatusIndexes\x12%\n" +
+	"\x0ecommit_indexes\x18\x04 \x03(\x04R\rcommitIndexes\x12'\n" +
+	"\x0fcommitted_bytes\x18\x05 \x03(\x04R\x0ecommittedBytes\"#\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04logs\x18\x01 \x03(\tR\x04logs\"i\n" +
 	"\x0eVerifyResponse\x12#\n" +
@@ -5182,7 +5287,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -5222,45 +5327,46 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),        // 35: weir.v1.GetStatusResponse
 	(*GetNodeStatusRequest)(nil),     // 36: weir.v1.GetNodeStatusRequest
 	(*GetNodeStatusResponse)(nil),    // 37: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 38: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 39: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 40: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 41: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 42: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 43: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 44: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 45: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 46: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 47: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 48: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 49: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 50: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 51: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 52: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 53: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 54: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 55: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 56: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 57: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 58: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 59: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 60: weir.v1.Grant
-	(*Token)(nil),                    // 61: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 62: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 63: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 64: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 65: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 66: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 67: weir.v1.RevokeTokenResponse
-	nil,                              // 68: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 69: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 70: weir.v1.AppendOutcomes
-	(*GetBackupStatusRequest)(nil),   // 71: weir.v1.GetBackupStatusRequest
-	(*VerifyBackupRequest)(nil),      // 72: weir.v1.VerifyBackupRequest
-	(*RestoreRequest)(nil),           // 73: weir.v1.RestoreRequest
-	(*GetBackupStatusResponse)(nil),  // 74: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 75: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 76: weir.v1.RestoreResponse
+	(*ReplicaTable)(nil),             // 38: weir.v1.ReplicaTable
+	(*VerifyRequest)(nil),            // 39: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 40: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 41: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 42: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 43: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 44: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 45: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 46: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 47: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 48: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 49: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 50: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 51: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 52: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 53: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 54: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 55: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 56: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 57: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 58: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 59: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 60: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 61: weir.v1.Grant
+	(*Token)(nil),                    // 62: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 63: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 64: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 65: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 66: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 67: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 68: weir.v1.RevokeTokenResponse
+	nil,                              // 69: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 70: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 71: weir.v1.AppendOutcomes
+	(*GetBackupStatusRequest)(nil),   // 72: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 73: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 74: weir.v1.RestoreRequest
+	(*GetBackupStatusResponse)(nil),  // 75: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 76: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 77: weir.v1.RestoreResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -5275,8 +5381,8 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 9: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
 	26, // 10: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
 	25, // 11: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
-	69, // 12: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	68, // 13: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	70, // 12: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	69, // 13: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
 	7,  // 14: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
 	8,  // 15: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
 	5,  // 16: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
@@ -5284,75 +5390,77 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	34, // 18: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
 	7,  // 19: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
 	3,  // 20: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	70, // 21: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	40, // 22: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	41, // 23: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	42, // 24: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	45, // 25: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	6,  // 26: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 27: weir.v1.Grant.right:type_name -> weir.v1.Right
-	60, // 28: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	60, // 29: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	61, // 30: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	9,  // 31: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	11, // 32: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	13, // 33: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	15, // 34: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	17, // 35: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	19, // 36: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	21, // 37: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	23, // 38: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	28, // 39: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	30, // 40: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	32, // 41: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	36, // 42: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	38, // 43: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	43, // 44: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	71, // 45: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
-	72, // 46: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	73, // 47: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	46, // 48: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	48, // 49: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	50, // 50: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	52, // 51: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	54, // 52: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	56, // 53: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	58, // 54: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	62, // 55: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	64, // 56: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	66, // 57: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	10, // 58: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	12, // 59: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	14, // 60: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	16, // 61: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	18, // 62: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	20, // 63: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	22, // 64: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	24, // 65: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	29, // 66: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	31, // 67: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	35, // 68: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	37, // 69: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	39, // 70: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	44, // 71: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	74, // 72: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	75, // 73: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	76, // 74: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	47, // 75: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	49, // 76: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	51, // 77: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	53, // 78: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	55, // 79: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	57, // 80: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	59, // 81: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	63, // 82: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	65, // 83: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	67, // 84: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	58, // [58:85] is the sub-list for method output_type
-	31, // [31:58] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	71, // 21: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	38, // 22: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
+	3,  // 23: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
+	41, // 24: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	42, // 25: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	43, // 26: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	46, // 27: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 28: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 29: weir.v1.Grant.right:type_name -> weir.v1.Right
+	61, // 30: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	61, // 31: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	62, // 32: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	9,  // 33: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	11, // 34: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	13, // 35: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	15, // 36: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	17, // 37: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	19, // 38: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	21, // 39: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	23, // 40: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	28, // 41: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	30, // 42: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	32, // 43: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	36, // 44: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	39, // 45: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	44, // 46: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	72, // 47: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	73, // 48: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	74, // 49: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	47, // 50: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	49, // 51: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	51, // 52: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	53, // 53: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	55, // 54: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	57, // 55: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	59, // 56: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	63, // 57: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	65, // 58: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	67, // 59: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	10, // 60: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	12, // 61: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	14, // 62: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	16, // 63: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	18, // 64: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	20, // 65: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	22, // 66: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	24, // 67: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	29, // 68: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	31, // 69: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	35, // 70: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	37, // 71: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	40, // 72: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	45, // 73: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	75, // 74: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	76, // 75: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	77, // 76: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	48, // 77: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	50, // 78: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	52, // 79: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	54, // 80: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	56, // 81: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	58, // 82: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	60, // 83: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	64, // 84: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	66, // 85: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	68, // 86: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	60, // [60:87] is the sub-list for method output_type
+	33, // [33:60] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -5366,14 +5474,14 @@ func file_weir_v1_admin_proto_init() {
 	file_weir_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -148,6 +148,13 @@ func TestOnlyChangesOfOtherNodesLogsLeaveAStateTheSame(t *testing.T) {
 	created := before.Apply(&Delta{PutLogs: []Log{NewLog(before.NextLogID, "created", []ids.NodeID{4})}})
 	require.True(t, created.IsSameFor(5, before))
 	require.False(t, created.IsSameFor(4, before))
+	hosted, isOtherwiseSame := created.ListCreatedLogsOn(4, before)
+	require.True(t, isOtherwiseSame)
+	require.Equal(t, []*Log{created.LogByName("created")}, hosted)
+	for _, node := range []ids.NodeID{3, 4} {
+		_, isOtherwiseSame = moved.ListCreatedLogsOn(node, before)
+		require.False(t, isOtherwiseSame)
+	}
 	require.True(t, created.HasOnlyCreationsSince(before))
 	require.False(t, moved.HasOnlyCreationsSince(before))
 	for _, delta := range []Delta{

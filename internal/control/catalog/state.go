@@ -148,10 +148,38 @@ func (s *State) HasDeletingLogs() bool { return s.logs.deletingCount > 0 }
 // IsSameFor reports whether s, which was derived from older, differs from it only by the creation or change of user
 // logs that node does not host. It may report false for equal states that were decoded separately.
 func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
+	return s.logs.byNode[node] == older.logs.byNode[node] && s.differsOnlyInUserLogs(older)
+}
+
+// differsOnlyInUserLogs reports whether s, which was derived from older, has at most created and changed user logs.
+func (s *State) differsOnlyInUserLogs(older *State) bool {
 	return s.clusterVersion == older.clusterVersion && s.ObjectStore == older.ObjectStore &&
 		s.CountLogs()-older.CountLogs() == int(s.NextLogID-older.NextLogID) &&
 		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
-		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && s.logs.byNode[node] == older.logs.byNode[node]
+		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog)
+}
+
+// ListCreatedLogsOn returns the logs on node that s has created since older. isOtherwiseSame means that none of them is
+// being deleted, and that IsSameFor would hold without them.
+func (s *State) ListCreatedLogsOn(node ids.NodeID, older *State) (created []*Log, isOtherwiseSame bool) {
+	if !s.differsOnlyInUserLogs(older) {
+		return nil, false
+	}
+	if s.logs.byNode[node] == older.logs.byNode[node] {
+		return nil, true
+	}
+	for id := range s.ListChangedLogs(older) {
+		log, former := s.Log(id), older.Log(id)
+		isHosted := log != nil && log.ReplicaOn(node) != 0
+		switch {
+		case former != nil && (isHosted || former.ReplicaOn(node) != 0), isHosted && log.Deleting:
+			return nil, false
+		case isHosted:
+			created = append(created, log)
+		}
+	}
+	slices.SortFunc(created, func(a, b *Log) int { return cmp.Compare(a.ID, b.ID) })
+	return created, true
 }
 
 // HasOnlyCreationsSince reports whether s, which was derived from older, has the same nodes and only more logs.

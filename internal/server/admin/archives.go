@@ -142,7 +142,7 @@ func (b *statusBuilder) addArchives(nodeName string, archives []*weirv1.Archive)
 	var logs logList
 	var recordCount uint64
 	for _, archived := range archives {
-		logs.add(&catalog.Log{Name: archived.Log})
+		logs.addLogs(&catalog.Log{Name: archived.Log}, 1)
 		recordCount += archived.NextOffset - archived.FirstOffset - archived.SkippedOffsetCount
 	}
 	if logs.count > 0 {

@@ -41,7 +41,7 @@ func (b *statusBuilder) addSuspendedRetention(ranked []rankedLog) {
 		log, leader := entry.view.log, b.nodes[ids.ReplicaID(entry.view.leader.GetReplicaId()).Node()]
 		hasRetention := log.Settings.RetentionBytes != 0 || log.Settings.RetentionAge != 0
 		if hasRetention && ids.ClusterVersion(leader.GetMaxClusterVersion()) >= ids.ClusterVersion4 {
-			suspended.add(log)
+			suspended.add(entry.view)
 		}
 	}
 	severity := severityInfo

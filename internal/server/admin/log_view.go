@@ -14,6 +14,8 @@ import (
 // logView is what a survey shows of one log.
 type logView struct {
 	log *catalog.Log
+	// logCount is the number of equal logs for which the view stands. It is 1 unless log is one of survey.samples.
+	logCount uint32
 	// replicas has one status for each of log.Replicas, with its lag filled in.
 	replicas []*weirv1.ReplicaStatus
 	// leader is nil if no replica claims to lead. newest has the highest commit index, or is nil.
@@ -26,9 +28,9 @@ type logView struct {
 
 func (v *survey) viewLog(log *catalog.Log) *logView {
 	log = cmp.Or(v.newerLogs[log.ID], log)
-	view := &logView{log: log, confirmedFollowers: v.confirmedFollowers[log.ID]}
+	view := &logView{log: log, logCount: 1 + v.omittedCounts[log.ID], confirmedFollowers: v.confirmedFollowers[log.ID]}
 	for id := range log.Replicas() {
-		status := v.replicas[replicaKey{log.ID, id}]
+		status := v.findReplica(replicaKey{log.ID, id})
 		if status == nil {
 			view.replicas = append(view.replicas, &weirv1.ReplicaStatus{
 				Node: v.state.NodeName(id.Node()), Role: string(replica.RoleFollower), State: stateUnreachable, LogId: uint64(log.ID), ReplicaId: uint64(id),
@@ -133,6 +135,11 @@ func (v *logView) isDegraded() bool { return v.countReplicas(v.isFollowing) < v.
 // lacksSpare reports whether the loss of one more voter would stop a log that should survive it.
 func (v *logView) lacksSpare() bool {
 	return v.log.ReplicaCount > 1 && v.countReplicas(v.isFollowing) <= v.getQuorumSize()
+}
+
+// hasRecovery reports whether a replica is receiving a snapshot.
+func (v *logView) hasRecovery() bool {
+	return v.countReplicas(func(status *weirv1.ReplicaStatus) bool { return status.Recovery != nil }) > 0
 }
 
 // hasDamage reports whether a replica has records whose repair has failed.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -20,6 +22,9 @@ const (
 	// stateDiverged means that the replica has stopped, because its log has two histories.
 	stateDiverged = "diverged"
 )
+
+// statusChunkSize bounds the statuses that reportNodeStatus holds before their conversion.
+const statusChunkSize = 8192
 
 // reportNodeStatus reports this node and its replicas.
 func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv1.GetNodeStatusResponse, error) {
@@ -62,13 +67,38 @@ func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv
 	if len(logs) == 0 {
 		response.Outcomes = s.Outcomes.Sum()
 	}
-	for _, hosted := range local.ReplicaStatuses(logs...) {
-		countReplica(status, &hosted)
-		if !request.OmitReplicas {
-			response.Replicas = append(response.Replicas, convertReplica(state, &hosted))
+	if len(logs) == 0 {
+		logs = slices.Collect(local.IterateLogs)
+	}
+	slices.Sort(logs)
+	table := replicaTableBuilder{indexes: map[string]uint32{}}
+	for chunk := range slices.Chunk(slices.Compact(logs), statusChunkSize) {
+		statuses := local.ReplicaStatuses(chunk...)
+		for _, index := range sortByLog(statuses) {
+			hosted := &statuses[index]
+			countReplica(status, hosted)
+			if request.OmitReplicas {
+				continue
+			}
+			if converted := convertReplica(state, hosted); !request.AcceptsReplicaTable || !table.tryAdd(converted) {
+				response.Replicas = append(response.Replicas, converted)
+			}
 		}
 	}
+	if request.AcceptsReplicaTable {
+		response.ReplicaTable = &table.table
+	}
 	return response, nil
+}
+
+// sortByLog returns the indexes of statuses, which are too large to move, in the order of their logs.
+func sortByLog(statuses []node.ReplicaStatus) []int {
+	indexes := make([]int, len(statuses))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(statuses[a].Log, statuses[b].Log) })
+	return indexes
 }
 
 func toMilliseconds(duration time.Duration) float64 {

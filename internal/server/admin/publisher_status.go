@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/outcomes"
 )
 
@@ -39,17 +40,17 @@ type rankedLog struct {
 
 func computeRate(count uint64) float64 { return float64(count) / outcomes.WindowDuration.Seconds() }
 
-// rankLogs returns all logs, the worst first.
+// rankLogs returns the samples of the user logs, the worst first.
 func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
-	for _, log := range b.state.Logs() {
-		if b.deletedLogs[log.ID] {
+	for _, log := range b.samples {
+		if log.ID == ids.CatalogLog || b.deletedLogs[log.ID] {
 			continue
 		}
 		view := b.viewLog(log)
 		entry := rankedLog{view: view, missedCount: b.outcomes.MissedCountsByLog[log.Name]}
 		switch {
 		case log.Deleting:
-		case !view.canCommit() || view.countReplicas(b.canWrite) < view.getQuorumSize():
+		case !b.canWriteLog(view):
 			entry.health = logUnavailable
 		case entry.missedCount > 0:
 			entry.health = logFailing
@@ -89,7 +90,7 @@ func (b *statusBuilder) addAppends(ranked []rankedLog) {
 	var failing logList
 	for _, entry := range ranked {
 		if entry.missedCount > 0 {
-			failing.add(entry.view.log)
+			failing.add(entry.view)
 		}
 	}
 	acknowledgedCount := uint64(math.Round(summary.AcknowledgedPerSecond * outcomes.WindowDuration.Seconds()))
@@ -97,9 +98,10 @@ func (b *statusBuilder) addAppends(ranked []rankedLog) {
 		b.outcomes.MissedCount, b.outcomes.MissedCount+acknowledgedCount, outcomes.WindowDuration)
 }
 
+func normalizeSearch(search string) string { return strings.ToLower(strings.TrimSpace(search)) }
+
 // listLogs lists the logs whose names contain search, an exact match first, or without a search the unhealthy ones.
 func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
-	search = strings.ToLower(strings.TrimSpace(search))
 	var selected []rankedLog
 	for _, entry := range ranked {
 		switch name := strings.ToLower(entry.view.log.Name); {
@@ -109,7 +111,9 @@ func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
 			selected = append(selected, entry)
 		}
 	}
-	b.response.SelectedLogCount = uint32(len(selected))
+	for _, entry := range selected {
+		b.response.SelectedLogCount += entry.view.logCount
+	}
 	for _, entry := range selected[:min(len(selected), maxListedLogs)] {
 		status := &weirv1.LogStatus{
 			Name: entry.view.log.Name, Health: entry.health.String(), Leader: entry.view.leader.GetNode(),

@@ -149,7 +149,7 @@ func (b *statusBuilder) addRefusedKafkaConsumers() {
 	var logs logList
 	for _, log := range b.state.Logs() {
 		if log.RequiresLeaderEpoch() && !catalog.IsInternalLog(log.Name) {
-			logs.add(log)
+			logs.addLogs(log, 1)
 		}
 	}
 	b.addLogProblem(severityInfo, "kafka-consumers", logs,

@@ -39,7 +39,7 @@ func (s *Service) recoverRestoredDirectory(
 	// The catalog continues from its newest copy, which may be ahead of what its replica knows to be committed.
 	response.NextOffset = max(response.NextOffset, state.Version)
 	var recovered logList
-	recovered.add(state.Log(ids.CatalogLog))
+	recovered.addLogs(state.Log(ids.CatalogLog), 1)
 	for _, log := range logs {
 		result, err := s.recoverRestoredLog(ctx, state, log)
 		if err != nil {
@@ -48,7 +48,7 @@ func (s *Service) recoverRestoredDirectory(
 				log.Name, err, recovered.count, strings.Join(recovered.examples, ", "))
 		}
 		if result.Recovered {
-			recovered.add(log)
+			recovered.addLogs(log, 1)
 		}
 		response.RestoredLogs = append(response.RestoredLogs, result)
 	}

@@ -22,6 +22,8 @@ const (
 	// surveyTimeoutPerNode is added for each node that is asked. The answers wait for the asking node's CPU, which
 	// may have a TLS handshake to make with each.
 	surveyTimeoutPerNode = 4 * time.Millisecond
+	// surveyTimeoutPerReplica is added for each replica of the node that has to report most. It is about ten times its cost.
+	surveyTimeoutPerReplica = 30 * time.Microsecond
 	// propagationTimeout is how long a change waits for the nodes to act on it. It has been committed by then.
 	propagationTimeout = 2 * time.Second
 	pollInterval       = 50 * time.Millisecond

@@ -39,15 +39,15 @@ func (s *Service) GetStatus(ctx context.Context,
 	if err != nil {
 		return nil, err
 	}
-	allNodes := map[ids.NodeID][]uint64{}
-	for _, id := range state.NodeIDs() {
-		allNodes[id] = nil
-	}
-	surveyed := s.surveyNodes(ctx, state, allNodes)
+	search := normalizeSearch(request.GetLogSearch())
+	surveyed := s.surveyCluster(ctx, state)
+	surveyed.selectSamples(search)
 	s.confirmLeaders(ctx, surveyed)
-	s.addRelayedStatuses(ctx, surveyed)
-	s.confirmFollowers(ctx, surveyed, state.AllLogs())
-	response := buildStatus(surveyed, request.GetLogSearch())
+	if s.addRelayedStatuses(ctx, surveyed) {
+		surveyed.selectSamples(search)
+	}
+	s.confirmFollowers(ctx, surveyed, surveyed.samples)
+	response := buildStatus(surveyed, search)
 	if s.cluster.HasLostCatalog() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
 			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(),
@@ -65,10 +65,12 @@ func (s *Service) GetStatus(ctx context.Context,
 
 // confirmLeaders asks again for the logs without an agreed leader, or that seem unable to commit. Nodes answer at
 // different instants, so a leadership transfer of a millisecond, or a whole move, can fall between two answers. On slow disks
-// a transfer lasts several fsyncs, so it keeps asking for the logs that are electing a leader.
+// a transfer lasts several fsyncs, so it keeps asking for the logs that are electing a leader. It also asks once for
+// the logs with a recovery, whose estimate needs positions that a replicaTable lacks.
 func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
-	doubtful := slices.DeleteFunc(slices.Clone(surveyed.state.AllLogs()), func(log *catalog.Log) bool {
-		return surveyed.hasAgreedLeader(log) && surveyed.viewLog(log).canCommit()
+	doubtful := slices.DeleteFunc(slices.Clone(surveyed.samples), func(log *catalog.Log) bool {
+		view := surveyed.viewLog(log)
+		return surveyed.hasAgreedLeader(log) && view.canCommit() && !view.hasRecovery()
 	})
 	deadline := time.Now().Add(maxElectionWait)
 	for len(doubtful) > 0 && time.Now().Before(deadline) && timer.Wait(ctx, pollInterval) {
@@ -105,10 +107,13 @@ type logList struct {
 	count    uint32
 }
 
-func (l *logList) add(log *catalog.Log) {
-	l.count++
-	if l.count <= maxLogsPerProblem {
-		l.examples = append(l.examples, log.Name)
+func (l *logList) add(view *logView) { l.addLogs(view.log, view.logCount) }
+
+// addLogs adds count logs, of which example is one.
+func (l *logList) addLogs(example *catalog.Log, count uint32) {
+	l.count += count
+	if len(l.examples) < maxLogsPerProblem {
+		l.examples = append(l.examples, example.Name)
 	}
 }
 
@@ -140,7 +145,7 @@ type statusBuilder struct {
 func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	state := surveyed.state
 	b := &statusBuilder{survey: surveyed, findings: map[ids.NodeID]*nodeFindings{}, response: &weirv1.GetStatusResponse{
-		ClusterId: state.ClusterID, CatalogVersion: state.Version, LogCount: uint32(len(state.Logs())), Health: "healthy",
+		ClusterId: state.ClusterID, CatalogVersion: state.Version, LogCount: uint32(state.CountLogs()), Health: "healthy",
 	}}
 	b.waiting = waitingLogs{}
 	for _, id := range state.NodeIDs() {
@@ -191,56 +196,56 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 
 func (b *statusBuilder) addLog(view *logView, health logHealth) {
 	if view.log.Deleting {
-		b.deleting.add(view.log)
+		b.deleting.add(view)
 		return
 	}
 	switch {
 	case view.isDiverged():
-		b.diverged.add(view.log)
+		b.diverged.add(view)
 	case !view.isAvailable():
-		b.unavailable.add(view.log)
+		b.unavailable.add(view)
 		b.waiting.add(view)
 	case view.countReplicas(b.canWrite) < view.getQuorumSize():
-		b.unwritable.add(view.log)
+		b.unwritable.add(view)
 	case !view.canCommit():
-		b.stalled.add(view.log)
+		b.stalled.add(view)
 	case view.lacksSpare():
-		b.noSpare.add(view.log)
+		b.noSpare.add(view)
 	case view.isDegraded():
-		b.degraded.add(view.log)
+		b.degraded.add(view)
 	case view.hasDamage():
-		b.response.DegradedLogCount++ // diagnoseNode adds the problem.
+		b.response.DegradedLogCount += view.logCount // diagnoseNode adds the problem.
 	}
 	if view.log.Moving {
-		b.moving.add(view.log)
+		b.moving.add(view)
 	}
 	for _, status := range view.replicas {
 		findings := b.findings[ids.ReplicaID(status.ReplicaId).Node()]
 		if findings == nil {
 			continue
 		}
-		findings.hosted.add(view.log)
+		findings.hosted.add(view)
 		if health == logUnavailable {
-			findings.unavailableLogCount++
+			findings.unavailableLogCount += view.logCount
 		}
 		findings.lagBytes += status.LagBytes
 		for resource, name := range credit.StateNames {
 			if slices.Contains(status.FullBudgets, name) {
-				findings.fullBudgets[resource].add(view.log)
+				findings.fullBudgets[resource].add(view)
 			}
 		}
 		if b.isApplyLagging(status) {
-			findings.slowApply.add(view.log)
+			findings.slowApply.add(view)
 		}
 		if status.HasDamage {
-			findings.damaged.add(view.log)
+			findings.damaged.add(view)
 		}
 		switch status.State {
 		case stateSuspect:
-			findings.suspect.add(view.log)
+			findings.suspect.add(view)
 		case string(replica.StatePaused), string(replica.StateRecovering):
 			if status.Role != string(replica.RoleLearner) {
-				findings.behind.add(view.log)
+				findings.behind.add(view)
 			}
 		}
 		if status.Recovery != nil {

@@ -26,8 +26,9 @@ const (
 )
 
 // addRelayedStatuses asks again for each node that did not answer, through a peer that does not suspect it. The node
-// keeps its entry in errs. Only reports may use the result, because this node still cannot call such a node.
-func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
+// keeps its entry in errs. Only reports may use the result, because this node still cannot call such a node. It
+// reports whether any has answered.
+func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) bool {
 	relays := map[ids.NodeID]ids.NodeID{}
 	for target := range surveyed.errs {
 		for peer := range surveyed.state.ListPeers(target) {
@@ -40,9 +41,10 @@ func (s *Service) addRelayedStatuses(ctx context.Context, surveyed *survey) {
 	}
 	responses, _ := rpc.CallNodes(ctx, slices.Collect(maps.Keys(relays)), reportTimeout,
 		func(ctx context.Context, target ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
-			return s.queryStatus(withStatusRelay(ctx, target, 0), surveyed, relays[target], target)
+			return s.queryStatus(withStatusRelay(ctx, target, 0), surveyed, relays[target], target, false)
 		})
 	surveyed.addResponses(responses)
+	return len(responses) > 0
 }
 
 // confirmFollowers counts the followers that no node can call, but that their leader replicates to, in those of logs
@@ -53,8 +55,7 @@ func (s *Service) confirmFollowers(ctx context.Context, surveyed *survey, logs [
 	logsByNode := map[ids.NodeID][]uint64{}
 	for _, log := range logs {
 		view := surveyed.viewLog(log)
-		if len(view.selectUnreachable(view.leader.GetWritableFollowerIds())) == 0 ||
-			(view.canCommit() && view.countReplicas(surveyed.canWrite) >= view.getQuorumSize()) {
+		if len(view.selectUnreachable(view.leader.GetWritableFollowerIds())) == 0 || surveyed.canWriteLog(view) {
 			continue
 		}
 		views = append(views, view)

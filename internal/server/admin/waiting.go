@@ -119,7 +119,7 @@ type waitingLogs map[logWait]logList
 func (w waitingLogs) add(view *logView) {
 	if wait := view.findWait(); wait.cause != "" {
 		logs := w[wait]
-		logs.add(view.log)
+		logs.add(view)
 		w[wait] = logs
 	}
 }
