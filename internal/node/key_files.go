@@ -21,7 +21,7 @@ import (
 )
 
 // keyQueueDivisor is the part of budget.KeyFilters that is for the keys that wait for their write.
-const keyQueueDivisor = 8
+const keyQueueDivisor = 12
 
 func (n *Node) openKeyFiles() (err error) {
 	path := filepath.Join(n.config.Directory, keyfiles.DirectoryName)

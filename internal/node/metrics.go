@@ -82,6 +82,7 @@ func newMetrics(n *Node) *metrics {
 	addStateGauge("weir_state_budget_bytes", "Budget of `weir_state_bytes`. One log can fill three quarters of it.",
 		func(resource credit.Resource) int64 { return n.pool.BudgetBytes(resource) })
 	registerDiskMetrics(factory, n.disk)
+	registry.MustRegister(keyFileCollector{n})
 	registry.MustRegister(shard.NewCollector(n.Set))
 	return &metrics{
 		registry: registry,

@@ -63,6 +63,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left"
+      - alert: WeirKeysOutgrowDisk
+        expr: weir_key_file_growth_bytes > weir_disk_free_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The idempotency keys on {{ $labels.instance }} will need {{ $value | humanize1024 }}B more than now, which its disk lacks"
+      - alert: WeirKeyFiltersDoNotFit
+        expr: weir_key_unfiltered_logs > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} logs on {{ $labels.instance }} read the disk for each new idempotency key"
       - alert: WeirAppendsRefused
         expr: sum by (job) (rate(weir_appends_busy_total[2m])) > 1
         for: 5m

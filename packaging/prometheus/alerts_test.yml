@@ -24,7 +24,7 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
 
-  - name: lasting faults fire all 16 alerts
+  - name: lasting faults fire all 18 alerts
     interval: 1m
     input_series:
       - {series: 'up{job="weir",instance="n2"}', values: 0x30}
@@ -38,6 +38,8 @@ tests:
       - {series: 'weir_replica_pauses_total{job="weir",instance="n1"}', values: 0+1x30}
       - {series: 'weir_replicas_recovering{job="weir",instance="n1"}', values: 3x30}
       - {series: 'weir_disk_free_bytes{job="weir",instance="n1"}', values: 851443712-10485760x30}
+      - {series: 'weir_key_file_growth_bytes{job="weir",instance="n1"}', values: 2000000000x30}
+      - {series: 'weir_key_unfiltered_logs{job="weir",instance="n1"}', values: 2x30}
       - {series: 'weir_appends_busy_total{job="weir",instance="n1"}', values: 0+6000x30}
       - {series: 'weir_appends_timed_out_total{job="weir",instance="n1"}', values: 0+60x30}
       - {series: 'weir_append_duration_seconds_bucket{job="weir",instance="n1",le="0.128"}', values: 0+500x30}
@@ -46,7 +48,7 @@ tests:
       - {series: 'weir_store_repaired_bytes_total{job="weir",instance="n1"}', values: 0x5 4096x25}
       - {series: 'weir_certificate_expiry_timestamp_seconds{job="weir",instance="n1"}', values: 86400x30}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 16}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 18}]}
     alert_rule_test:
       - alertname: WeirSlowApply
         eval_time: 30m

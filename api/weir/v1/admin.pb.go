@@ -90,7 +90,7 @@ type LogSettings struct {
 	RetentionBytes uint64 `protobuf:"varint,1,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
 	// 0 keeps records whatever their age.
 	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// 0 selects the default of 2 minutes.
+	// In a request, 0 selects 24 hours. A log from before cluster version 4 reports 0 for its default of 2 minutes.
 	IdempotencyWindowMs uint64 `protobuf:"varint,3,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3" json:"idempotency_window_ms,omitempty"`
 	// Discards the timestamps of Kafka producers, like message.timestamp.type=LogAppendTime. It needs cluster version 4.
 	KafkaLogAppendTime bool `protobuf:"varint,10,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3" json:"kafka_log_append_time,omitempty"`
@@ -851,6 +851,94 @@ func (x *Node) GetCatalogVoter() bool {
 }
 
 // NodeStatus is the health of one node.
+// KeyFileStatus describes the files in which a node keeps idempotency keys.
+type KeyFileStatus struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StoredBytes uint64                 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// What the files will gain until each log has a whole window at its recent rate of keys. fastest_log has the largest part.
+	GrowthBytes uint64 `protobuf:"varint,2,opt,name=growth_bytes,json=growthBytes,proto3" json:"growth_bytes,omitempty"`
+	FastestLog  string `protobuf:"bytes,3,opt,name=fastest_log,json=fastestLog,proto3" json:"fastest_log,omitempty"`
+	// The logs that read the disk for new keys, because their filters do not fit in memory.
+	UnfilteredLogCount uint32 `protobuf:"varint,4,opt,name=unfiltered_log_count,json=unfilteredLogCount,proto3" json:"unfiltered_log_count,omitempty"`
+	// The logs for which the node has failed for seconds to write or get a file, and one of them.
+	FailingLogCount uint32 `protobuf:"varint,5,opt,name=failing_log_count,json=failingLogCount,proto3" json:"failing_log_count,omitempty"`
+	FailingLog      string `protobuf:"bytes,6,opt,name=failing_log,json=failingLog,proto3" json:"failing_log,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeyFileStatus) Reset() {
+	*x = KeyFileStatus{}
+	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyFileStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyFileStatus) ProtoMessage() {}
+
+func (x *KeyFileStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyFileStatus.ProtoReflect.Descriptor instead.
+func (*KeyFileStatus) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyFileStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *KeyFileStatus) GetGrowthBytes() uint64 {
+	if x != nil {
+		return x.GrowthBytes
+	}
+	return 0
+}
+
+func (x *KeyFileStatus) GetFastestLog() string {
+	if x != nil {
+		return x.FastestLog
+	}
+	return ""
+}
+
+func (x *KeyFileStatus) GetUnfilteredLogCount() uint32 {
+	if x != nil {
+		return x.UnfilteredLogCount
+	}
+	return 0
+}
+
+func (x *KeyFileStatus) GetFailingLogCount() uint32 {
+	if x != nil {
+		return x.FailingLogCount
+	}
+	return 0
+}
+
+func (x *KeyFileStatus) GetFailingLog() string {
+	if x != nil {
+		return x.FailingLog
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Node            *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -892,13 +980,15 @@ type NodeStatus struct {
 	RecordsPerSecond float64 `protobuf:"fixed64,41,opt,name=records_per_second,json=recordsPerSecond,proto3" json:"records_per_second,omitempty"`
 	// For how long and why the controller on the node has been unable to change the catalog. Empty otherwise.
 	ControllerFailure string `protobuf:"bytes,45,opt,name=controller_failure,json=controllerFailure,proto3" json:"controller_failure,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Omitted if the node has none, or if GetNodeStatusRequest.log_ids selects logs.
+	KeyFiles      *KeyFileStatus `protobuf:"bytes,50,opt,name=key_files,json=keyFiles,proto3" json:"key_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	mi := &file_weir_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1000,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[6]
+	mi := &file_weir_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1013,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1115,6 +1205,13 @@ func (x *NodeStatus) GetControllerFailure() string {
 	return ""
 }
 
+func (x *NodeStatus) GetKeyFiles() *KeyFileStatus {
+	if x != nil {
+		return x.KeyFiles
+	}
+	return nil
+}
+
 // Problem is one finding of GetStatus.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1134,7 +1231,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_weir_v1_admin_proto_msgTypes[7]
+	mi := &file_weir_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1243,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[7]
+	mi := &file_weir_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1256,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Problem) GetSeverity() string {
@@ -1222,7 +1319,7 @@ type CreateLogsRequest struct {
 
 func (x *CreateLogsRequest) Reset() {
 	*x = CreateLogsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[8]
+	mi := &file_weir_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1331,7 @@ func (x *CreateLogsRequest) String() string {
 func (*CreateLogsRequest) ProtoMessage() {}
 
 func (x *CreateLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[8]
+	mi := &file_weir_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1344,7 @@ func (x *CreateLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLogsRequest.ProtoReflect.Descriptor instead.
 func (*CreateLogsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateLogsRequest) GetNames() []string {
@@ -1301,7 +1398,7 @@ type CreateLogsResponse struct {
 
 func (x *CreateLogsResponse) Reset() {
 	*x = CreateLogsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[9]
+	mi := &file_weir_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1410,7 @@ func (x *CreateLogsResponse) String() string {
 func (*CreateLogsResponse) ProtoMessage() {}
 
 func (x *CreateLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[9]
+	mi := &file_weir_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1423,7 @@ func (x *CreateLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLogsResponse.ProtoReflect.Descriptor instead.
 func (*CreateLogsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateLogsResponse) GetCreatedCount() uint32 {
@@ -1352,7 +1449,7 @@ type DeleteLogRequest struct {
 
 func (x *DeleteLogRequest) Reset() {
 	*x = DeleteLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[10]
+	mi := &file_weir_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1461,7 @@ func (x *DeleteLogRequest) String() string {
 func (*DeleteLogRequest) ProtoMessage() {}
 
 func (x *DeleteLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[10]
+	mi := &file_weir_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1474,7 @@ func (x *DeleteLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLogRequest.ProtoReflect.Descriptor instead.
 func (*DeleteLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteLogRequest) GetName() string {
@@ -1416,7 +1513,7 @@ type DeleteLogResponse struct {
 
 func (x *DeleteLogResponse) Reset() {
 	*x = DeleteLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[11]
+	mi := &file_weir_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1525,7 @@ func (x *DeleteLogResponse) String() string {
 func (*DeleteLogResponse) ProtoMessage() {}
 
 func (x *DeleteLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[11]
+	mi := &file_weir_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1538,7 @@ func (x *DeleteLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteLogResponse.ProtoReflect.Descriptor instead.
 func (*DeleteLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListLogsRequest struct {
@@ -1456,7 +1553,7 @@ type ListLogsRequest struct {
 
 func (x *ListLogsRequest) Reset() {
 	*x = ListLogsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[12]
+	mi := &file_weir_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1565,7 @@ func (x *ListLogsRequest) String() string {
 func (*ListLogsRequest) ProtoMessage() {}
 
 func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[12]
+	mi := &file_weir_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1578,7 @@ func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLogsRequest.ProtoReflect.Descriptor instead.
 func (*ListLogsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListLogsRequest) GetPrefix() string {
@@ -1516,7 +1613,7 @@ type ListLogsResponse struct {
 
 func (x *ListLogsResponse) Reset() {
 	*x = ListLogsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[13]
+	mi := &file_weir_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1625,7 @@ func (x *ListLogsResponse) String() string {
 func (*ListLogsResponse) ProtoMessage() {}
 
 func (x *ListLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[13]
+	mi := &file_weir_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1638,7 @@ func (x *ListLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLogsResponse.ProtoReflect.Descriptor instead.
 func (*ListLogsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLogsResponse) GetLogs() []*Log {
@@ -1567,7 +1664,7 @@ type DescribeLogRequest struct {
 
 func (x *DescribeLogRequest) Reset() {
 	*x = DescribeLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[14]
+	mi := &file_weir_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1676,7 @@ func (x *DescribeLogRequest) String() string {
 func (*DescribeLogRequest) ProtoMessage() {}
 
 func (x *DescribeLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[14]
+	mi := &file_weir_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1689,7 @@ func (x *DescribeLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLogRequest.ProtoReflect.Descriptor instead.
 func (*DescribeLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeLogRequest) GetName() string {
@@ -1631,7 +1728,7 @@ type DescribeLogResponse struct {
 
 func (x *DescribeLogResponse) Reset() {
 	*x = DescribeLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[15]
+	mi := &file_weir_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1740,7 @@ func (x *DescribeLogResponse) String() string {
 func (*DescribeLogResponse) ProtoMessage() {}
 
 func (x *DescribeLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[15]
+	mi := &file_weir_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1753,7 @@ func (x *DescribeLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeLogResponse.ProtoReflect.Descriptor instead.
 func (*DescribeLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeLogResponse) GetName() string {
@@ -1781,7 +1878,7 @@ type UpdateLogRequest struct {
 
 func (x *UpdateLogRequest) Reset() {
 	*x = UpdateLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[16]
+	mi := &file_weir_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1890,7 @@ func (x *UpdateLogRequest) String() string {
 func (*UpdateLogRequest) ProtoMessage() {}
 
 func (x *UpdateLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[16]
+	mi := &file_weir_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1903,7 @@ func (x *UpdateLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLogRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateLogRequest) GetName() string {
@@ -1887,7 +1984,7 @@ type UpdateLogResponse struct {
 
 func (x *UpdateLogResponse) Reset() {
 	*x = UpdateLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[17]
+	mi := &file_weir_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1996,7 @@ func (x *UpdateLogResponse) String() string {
 func (*UpdateLogResponse) ProtoMessage() {}
 
 func (x *UpdateLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[17]
+	mi := &file_weir_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2009,7 @@ func (x *UpdateLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLogResponse.ProtoReflect.Descriptor instead.
 func (*UpdateLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type MoveReplicaRequest struct {
@@ -1926,7 +2023,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[18]
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2035,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[18]
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2048,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MoveReplicaRequest) GetLog() string {
@@ -1983,7 +2080,7 @@ type MoveReplicaResponse struct {
 
 func (x *MoveReplicaResponse) Reset() {
 	*x = MoveReplicaResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2092,7 @@ func (x *MoveReplicaResponse) String() string {
 func (*MoveReplicaResponse) ProtoMessage() {}
 
 func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2105,7 @@ func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaResponse.ProtoReflect.Descriptor instead.
 func (*MoveReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type TransferLeaderRequest struct {
@@ -2021,7 +2118,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2130,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2143,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeaderRequest) GetLog() string {
@@ -2071,7 +2168,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2180,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2193,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type RecoverLogRequest struct {
@@ -2112,7 +2209,7 @@ type RecoverLogRequest struct {
 
 func (x *RecoverLogRequest) Reset() {
 	*x = RecoverLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2221,7 @@ func (x *RecoverLogRequest) String() string {
 func (*RecoverLogRequest) ProtoMessage() {}
 
 func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2234,7 @@ func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverLogRequest) GetLog() string {
@@ -2183,7 +2280,7 @@ type RecoverLogResponse struct {
 
 func (x *RecoverLogResponse) Reset() {
 	*x = RecoverLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2292,7 @@ func (x *RecoverLogResponse) String() string {
 func (*RecoverLogResponse) ProtoMessage() {}
 
 func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2305,7 @@ func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverLogResponse) GetNode() string {
@@ -2272,7 +2369,7 @@ type UnverifiedRecords struct {
 
 func (x *UnverifiedRecords) Reset() {
 	*x = UnverifiedRecords{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2381,7 @@ func (x *UnverifiedRecords) String() string {
 func (*UnverifiedRecords) ProtoMessage() {}
 
 func (x *UnverifiedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2394,7 @@ func (x *UnverifiedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedRecords.ProtoReflect.Descriptor instead.
 func (*UnverifiedRecords) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UnverifiedRecords) GetNode() string {
@@ -2327,7 +2424,7 @@ type RestoredLog struct {
 
 func (x *RestoredLog) Reset() {
 	*x = RestoredLog{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2436,7 @@ func (x *RestoredLog) String() string {
 func (*RestoredLog) ProtoMessage() {}
 
 func (x *RestoredLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2449,7 @@ func (x *RestoredLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
 func (*RestoredLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RestoredLog) GetLog() string {
@@ -2400,7 +2497,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2509,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2522,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Archive) GetId() string {
@@ -2506,7 +2603,7 @@ type ReadArchiveRequest struct {
 
 func (x *ReadArchiveRequest) Reset() {
 	*x = ReadArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2615,7 @@ func (x *ReadArchiveRequest) String() string {
 func (*ReadArchiveRequest) ProtoMessage() {}
 
 func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2628,7 @@ func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadArchiveRequest) GetNode() string {
@@ -2578,7 +2675,7 @@ type ReadArchiveResponse struct {
 
 func (x *ReadArchiveResponse) Reset() {
 	*x = ReadArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2687,7 @@ func (x *ReadArchiveResponse) String() string {
 func (*ReadArchiveResponse) ProtoMessage() {}
 
 func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2700,7 @@ func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
@@ -2644,7 +2741,7 @@ type DeleteArchiveRequest struct {
 
 func (x *DeleteArchiveRequest) Reset() {
 	*x = DeleteArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2753,7 @@ func (x *DeleteArchiveRequest) String() string {
 func (*DeleteArchiveRequest) ProtoMessage() {}
 
 func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2766,7 @@ func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeleteArchiveRequest) GetNode() string {
@@ -2694,7 +2791,7 @@ type DeleteArchiveResponse struct {
 
 func (x *DeleteArchiveResponse) Reset() {
 	*x = DeleteArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2803,7 @@ func (x *DeleteArchiveResponse) String() string {
 func (*DeleteArchiveResponse) ProtoMessage() {}
 
 func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2816,7 @@ func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type GetStatusRequest struct {
@@ -2732,7 +2829,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2841,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2854,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusRequest) GetLogSearch() string {
@@ -2784,7 +2881,7 @@ type AppendSummary struct {
 
 func (x *AppendSummary) Reset() {
 	*x = AppendSummary{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2893,7 @@ func (x *AppendSummary) String() string {
 func (*AppendSummary) ProtoMessage() {}
 
 func (x *AppendSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2906,7 @@ func (x *AppendSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
 func (*AppendSummary) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
@@ -2864,7 +2961,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2973,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2986,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogStatus) GetName() string {
@@ -3000,7 +3097,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3109,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3122,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3160,7 +3257,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3269,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3282,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -3222,7 +3319,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3331,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3344,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -3295,7 +3392,7 @@ type ReplicaTable struct {
 
 func (x *ReplicaTable) Reset() {
 	*x = ReplicaTable{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3404,7 @@ func (x *ReplicaTable) String() string {
 func (*ReplicaTable) ProtoMessage() {}
 
 func (x *ReplicaTable) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3417,7 @@ func (x *ReplicaTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTable.ProtoReflect.Descriptor instead.
 func (*ReplicaTable) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaTable) GetStatuses() []*ReplicaStatus {
@@ -3368,7 +3465,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3477,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3490,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -3413,7 +3510,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3522,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3535,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -3465,7 +3562,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3574,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3587,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -3521,7 +3618,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3630,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3643,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3589,7 +3686,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3698,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3711,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3647,7 +3744,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3756,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3769,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3692,7 +3789,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3801,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3814,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3751,7 +3848,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3860,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3873,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3866,7 +3963,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3975,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3988,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3916,7 +4013,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4025,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4038,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ClearFaultsRequest struct {
@@ -3953,7 +4050,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4062,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4075,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3996,7 +4093,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4105,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4118,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type InjectPowerLossRequest struct {
@@ -4033,7 +4130,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4142,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4155,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -4076,7 +4173,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4185,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4198,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type InitClusterRequest struct {
@@ -4112,7 +4209,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4221,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4234,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type InitClusterResponse struct {
@@ -4151,7 +4248,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4260,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4273,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -4201,7 +4298,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4310,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4323,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type ListNodesResponse struct {
@@ -4238,7 +4335,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4347,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4360,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -4284,7 +4381,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4393,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4406,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -4334,7 +4431,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4346,7 +4443,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,7 +4456,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type DecommissionNodeRequest struct {
@@ -4371,7 +4468,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4480,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4493,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -4414,7 +4511,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4523,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4536,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -4453,7 +4550,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4562,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4575,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Grant) GetRight() Right {
@@ -4507,7 +4604,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4616,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4629,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Token) GetName() string {
@@ -4568,7 +4665,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +4677,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +4690,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4627,7 +4724,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4736,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4749,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4670,7 +4767,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4779,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4792,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type ListTokensResponse struct {
@@ -4707,7 +4804,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4816,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4829,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4751,7 +4848,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4860,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4873,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4797,7 +4894,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[67]
+	mi := &file_weir_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4906,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[67]
+	mi := &file_weir_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4919,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -4918,7 +5015,16 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xc9\b\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xf5\x01\n" +
+	"\rKeyFileStatus\x12!\n" +
+	"\fstored_bytes\x18\x01 \x01(\x04R\vstoredBytes\x12!\n" +
+	"\fgrowth_bytes\x18\x02 \x01(\x04R\vgrowthBytes\x12\x1f\n" +
+	"\vfastest_log\x18\x03 \x01(\tR\n" +
+	"fastestLog\x120\n" +
+	"\x14unfiltered_log_count\x18\x04 \x01(\rR\x12unfilteredLogCount\x12*\n" +
+	"\x11failing_log_count\x18\x05 \x01(\rR\x0ffailingLogCount\x12\x1f\n" +
+	"\vfailing_log\x18\x06 \x01(\tR\n" +
+	"failingLog\"\xfe\b\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -4948,7 +5054,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x10archives_pending\x18  \x01(\bR\x0farchivesPending\x12,\n" +
 	"\x12appends_per_second\x18( \x01(\x01R\x10appendsPerSecond\x12,\n" +
 	"\x12records_per_second\x18) \x01(\x01R\x10recordsPerSecond\x12-\n" +
-	"\x12controller_failure\x18- \x01(\tR\x11controllerFailureB\x18\n" +
+	"\x12controller_failure\x18- \x01(\tR\x11controllerFailure\x123\n" +
+	"\tkey_files\x182 \x01(\v2\x16.weir.v1.KeyFileStatusR\bkeyFilesB\x18\n" +
 	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
@@ -5287,7 +5394,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -5296,77 +5403,78 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*OffsetRange)(nil),              // 4: weir.v1.OffsetRange
 	(*Recovery)(nil),                 // 5: weir.v1.Recovery
 	(*Node)(nil),                     // 6: weir.v1.Node
-	(*NodeStatus)(nil),               // 7: weir.v1.NodeStatus
-	(*Problem)(nil),                  // 8: weir.v1.Problem
-	(*CreateLogsRequest)(nil),        // 9: weir.v1.CreateLogsRequest
-	(*CreateLogsResponse)(nil),       // 10: weir.v1.CreateLogsResponse
-	(*DeleteLogRequest)(nil),         // 11: weir.v1.DeleteLogRequest
-	(*DeleteLogResponse)(nil),        // 12: weir.v1.DeleteLogResponse
-	(*ListLogsRequest)(nil),          // 13: weir.v1.ListLogsRequest
-	(*ListLogsResponse)(nil),         // 14: weir.v1.ListLogsResponse
-	(*DescribeLogRequest)(nil),       // 15: weir.v1.DescribeLogRequest
-	(*DescribeLogResponse)(nil),      // 16: weir.v1.DescribeLogResponse
-	(*UpdateLogRequest)(nil),         // 17: weir.v1.UpdateLogRequest
-	(*UpdateLogResponse)(nil),        // 18: weir.v1.UpdateLogResponse
-	(*MoveReplicaRequest)(nil),       // 19: weir.v1.MoveReplicaRequest
-	(*MoveReplicaResponse)(nil),      // 20: weir.v1.MoveReplicaResponse
-	(*TransferLeaderRequest)(nil),    // 21: weir.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 22: weir.v1.TransferLeaderResponse
-	(*RecoverLogRequest)(nil),        // 23: weir.v1.RecoverLogRequest
-	(*RecoverLogResponse)(nil),       // 24: weir.v1.RecoverLogResponse
-	(*UnverifiedRecords)(nil),        // 25: weir.v1.UnverifiedRecords
-	(*RestoredLog)(nil),              // 26: weir.v1.RestoredLog
-	(*Archive)(nil),                  // 27: weir.v1.Archive
-	(*ReadArchiveRequest)(nil),       // 28: weir.v1.ReadArchiveRequest
-	(*ReadArchiveResponse)(nil),      // 29: weir.v1.ReadArchiveResponse
-	(*DeleteArchiveRequest)(nil),     // 30: weir.v1.DeleteArchiveRequest
-	(*DeleteArchiveResponse)(nil),    // 31: weir.v1.DeleteArchiveResponse
-	(*GetStatusRequest)(nil),         // 32: weir.v1.GetStatusRequest
-	(*AppendSummary)(nil),            // 33: weir.v1.AppendSummary
-	(*LogStatus)(nil),                // 34: weir.v1.LogStatus
-	(*GetStatusResponse)(nil),        // 35: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 36: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 37: weir.v1.GetNodeStatusResponse
-	(*ReplicaTable)(nil),             // 38: weir.v1.ReplicaTable
-	(*VerifyRequest)(nil),            // 39: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 40: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 41: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 42: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 43: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 44: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 45: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 46: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 47: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 48: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 49: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 50: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 51: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 52: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 53: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 54: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 55: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 56: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 57: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 58: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 59: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 60: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 61: weir.v1.Grant
-	(*Token)(nil),                    // 62: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 63: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 64: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 65: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 66: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 67: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 68: weir.v1.RevokeTokenResponse
-	nil,                              // 69: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 70: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 71: weir.v1.AppendOutcomes
-	(*GetBackupStatusRequest)(nil),   // 72: weir.v1.GetBackupStatusRequest
-	(*VerifyBackupRequest)(nil),      // 73: weir.v1.VerifyBackupRequest
-	(*RestoreRequest)(nil),           // 74: weir.v1.RestoreRequest
-	(*GetBackupStatusResponse)(nil),  // 75: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 76: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 77: weir.v1.RestoreResponse
+	(*KeyFileStatus)(nil),            // 7: weir.v1.KeyFileStatus
+	(*NodeStatus)(nil),               // 8: weir.v1.NodeStatus
+	(*Problem)(nil),                  // 9: weir.v1.Problem
+	(*CreateLogsRequest)(nil),        // 10: weir.v1.CreateLogsRequest
+	(*CreateLogsResponse)(nil),       // 11: weir.v1.CreateLogsResponse
+	(*DeleteLogRequest)(nil),         // 12: weir.v1.DeleteLogRequest
+	(*DeleteLogResponse)(nil),        // 13: weir.v1.DeleteLogResponse
+	(*ListLogsRequest)(nil),          // 14: weir.v1.ListLogsRequest
+	(*ListLogsResponse)(nil),         // 15: weir.v1.ListLogsResponse
+	(*DescribeLogRequest)(nil),       // 16: weir.v1.DescribeLogRequest
+	(*DescribeLogResponse)(nil),      // 17: weir.v1.DescribeLogResponse
+	(*UpdateLogRequest)(nil),         // 18: weir.v1.UpdateLogRequest
+	(*UpdateLogResponse)(nil),        // 19: weir.v1.UpdateLogResponse
+	(*MoveReplicaRequest)(nil),       // 20: weir.v1.MoveReplicaRequest
+	(*MoveReplicaResponse)(nil),      // 21: weir.v1.MoveReplicaResponse
+	(*TransferLeaderRequest)(nil),    // 22: weir.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 23: weir.v1.TransferLeaderResponse
+	(*RecoverLogRequest)(nil),        // 24: weir.v1.RecoverLogRequest
+	(*RecoverLogResponse)(nil),       // 25: weir.v1.RecoverLogResponse
+	(*UnverifiedRecords)(nil),        // 26: weir.v1.UnverifiedRecords
+	(*RestoredLog)(nil),              // 27: weir.v1.RestoredLog
+	(*Archive)(nil),                  // 28: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 29: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 30: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 31: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 32: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 33: weir.v1.GetStatusRequest
+	(*AppendSummary)(nil),            // 34: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 35: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 36: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 37: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 38: weir.v1.GetNodeStatusResponse
+	(*ReplicaTable)(nil),             // 39: weir.v1.ReplicaTable
+	(*VerifyRequest)(nil),            // 40: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 41: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 42: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 43: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 44: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 45: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 46: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 47: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 48: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 49: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 50: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 51: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 52: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 53: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 54: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 55: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 56: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 57: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 58: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 59: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 60: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 61: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 62: weir.v1.Grant
+	(*Token)(nil),                    // 63: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 64: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 65: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 66: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 67: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 68: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 69: weir.v1.RevokeTokenResponse
+	nil,                              // 70: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 71: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 72: weir.v1.AppendOutcomes
+	(*GetBackupStatusRequest)(nil),   // 73: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 74: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 75: weir.v1.RestoreRequest
+	(*GetBackupStatusResponse)(nil),  // 76: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 77: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 78: weir.v1.RestoreResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -5374,93 +5482,94 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	4,  // 2: weir.v1.ReplicaStatus.gaps:type_name -> weir.v1.OffsetRange
 	1,  // 3: weir.v1.ReplicaStatus.limits:type_name -> weir.v1.LogSettings
 	6,  // 4: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	27, // 5: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
-	1,  // 6: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 7: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 8: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 9: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	26, // 10: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
-	25, // 11: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
-	70, // 12: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	69, // 13: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	7,  // 14: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	8,  // 15: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	5,  // 16: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	33, // 17: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	34, // 18: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	7,  // 19: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 20: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	71, // 21: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	38, // 22: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
-	3,  // 23: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
-	41, // 24: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	42, // 25: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	43, // 26: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	46, // 27: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	6,  // 28: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 29: weir.v1.Grant.right:type_name -> weir.v1.Right
-	61, // 30: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	61, // 31: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	62, // 32: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	9,  // 33: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	11, // 34: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	13, // 35: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	15, // 36: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	17, // 37: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	19, // 38: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	21, // 39: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	23, // 40: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	28, // 41: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	30, // 42: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	32, // 43: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	36, // 44: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	39, // 45: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	44, // 46: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	72, // 47: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
-	73, // 48: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	74, // 49: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	47, // 50: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	49, // 51: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	51, // 52: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	53, // 53: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	55, // 54: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	57, // 55: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	59, // 56: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	63, // 57: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	65, // 58: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	67, // 59: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	10, // 60: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	12, // 61: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	14, // 62: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	16, // 63: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	18, // 64: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	20, // 65: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	22, // 66: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	24, // 67: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	29, // 68: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	31, // 69: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	35, // 70: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	37, // 71: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	40, // 72: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	45, // 73: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	75, // 74: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	76, // 75: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	77, // 76: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	48, // 77: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	50, // 78: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	52, // 79: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	54, // 80: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	56, // 81: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	58, // 82: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	60, // 83: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	64, // 84: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	66, // 85: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	68, // 86: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	60, // [60:87] is the sub-list for method output_type
-	33, // [33:60] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 5: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	7,  // 6: weir.v1.NodeStatus.key_files:type_name -> weir.v1.KeyFileStatus
+	1,  // 7: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 8: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 9: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 10: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	27, // 11: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	26, // 12: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
+	71, // 13: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	70, // 14: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	8,  // 15: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	9,  // 16: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	5,  // 17: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	34, // 18: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	35, // 19: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	8,  // 20: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 21: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	72, // 22: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	39, // 23: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
+	3,  // 24: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
+	42, // 25: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	43, // 26: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	44, // 27: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	47, // 28: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 29: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 30: weir.v1.Grant.right:type_name -> weir.v1.Right
+	62, // 31: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	62, // 32: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	63, // 33: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	10, // 34: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	12, // 35: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	14, // 36: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	16, // 37: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	18, // 38: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	20, // 39: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	22, // 40: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	24, // 41: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	29, // 42: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	31, // 43: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	33, // 44: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	37, // 45: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	40, // 46: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	45, // 47: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	73, // 48: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	74, // 49: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	75, // 50: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	48, // 51: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	50, // 52: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	52, // 53: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	54, // 54: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	56, // 55: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	58, // 56: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	60, // 57: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	64, // 58: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	66, // 59: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	68, // 60: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	11, // 61: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 62: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 63: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 64: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 65: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 66: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	23, // 67: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	25, // 68: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	30, // 69: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	32, // 70: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	36, // 71: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	38, // 72: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	41, // 73: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	46, // 74: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	76, // 75: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	77, // 76: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	78, // 77: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	49, // 78: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	51, // 79: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	53, // 80: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	55, // 81: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	57, // 82: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	59, // 83: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	61, // 84: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	65, // 85: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	67, // 86: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	69, // 87: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	61, // [61:88] is the sub-list for method output_type
+	34, // [34:61] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -5470,18 +5579,18 @@ func file_weir_v1_admin_proto_init() {
 	}
 	file_weir_v1_backup_proto_init()
 	file_weir_v1_log_proto_init()
-	file_weir_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[16].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[32].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[45].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,7 +43,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 	flags.Var(&f.retentionBytes, "retention-bytes", "delete the oldest records beyond this size; 0 keeps all")
 	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 90d; 0 keeps all")
 	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0,
-		"time for which the log remembers an idempotency key; 0 selects 2m")
+		"time for which the log remembers an idempotency key; 0 selects 24h")
 	flags.BoolVar(&f.usesLogAppendTime, "kafka-log-append-time", false,
 		"discard the timestamps of Kafka producers, so that consumers see the time of the append")
 	flags.StringVar(&f.leaderZone, "leader-zone", "", "zone whose replicas lead the log whenever one is healthy; empty for any")

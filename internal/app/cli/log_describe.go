@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 func newLogDescribeCommand(options *globalOptions) *cobra.Command {
@@ -37,9 +39,8 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	if limitMilliseconds := log.Settings.GetRetentionMs(); limitMilliseconds != 0 {
 		text.addRow("retention age:", time.Duration(limitMilliseconds)*time.Millisecond)
 	}
-	if windowMilliseconds := log.Settings.GetIdempotencyWindowMs(); windowMilliseconds != 0 {
-		text.addRow("idempotency window:", time.Duration(windowMilliseconds)*time.Millisecond)
-	}
+	window := time.Duration(log.Settings.GetIdempotencyWindowMs()) * time.Millisecond
+	text.addRow("idempotency window:", cmp.Or(window, sequencer.DefaultKeyWindow))
 	if zone := log.Settings.GetLeaderZone(); zone != "" {
 		text.addRow("leader zone:", zone)
 	}

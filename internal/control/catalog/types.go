@@ -97,7 +97,7 @@ type Settings struct {
 	// RetentionBytes and RetentionAge limit how much of the log is kept. Zero means no limit.
 	RetentionBytes uint64
 	RetentionAge   time.Duration
-	// IdempotencyWindow is how long an idempotency key is remembered. Zero selects the default.
+	// IdempotencyWindow is how long an idempotency key is remembered. Zero selects sequencer.DefaultKeyWindow.
 	IdempotencyWindow time.Duration
 	// UsesLogAppendTime discards the timestamps of Kafka producers. It needs ids.ClusterVersion4.
 	UsesLogAppendTime bool

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// DefaultKeyWindow is the default of Settings.KeyWindow.
+	// DefaultKeyWindow replaces a Settings.KeyWindow of 0, which the logs from before ids.ClusterVersion4 have.
 	DefaultKeyWindow = 2 * time.Minute
+	// NewLogKeyWindow is what the catalog records for a window of 0 from that version on.
+	NewLogKeyWindow = 24 * time.Hour
 	// DefaultSegmentBytes is the default of Settings.SegmentBytes.
 	DefaultSegmentBytes = 64 << 20
 	// MinSegmentBytes is the lowest Settings.SegmentBytes that takes effect.

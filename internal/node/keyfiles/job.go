@@ -13,6 +13,8 @@ import (
 const (
 	minRetryDelay = 250 * time.Millisecond
 	maxRetryDelay = 8 * time.Second
+	// Fewer failures than reportedFailureCount are usual while a peer starts.
+	reportedFailureCount = 5
 )
 
 // job is one kind of work on a log. Log.mutex guards it.
@@ -20,6 +22,8 @@ type job struct {
 	isRunning bool
 	// isRequested means that the work must begin again.
 	isRequested bool
+	// isFailing lasts from reportedFailureCount failures in a row until a success.
+	isFailing bool
 }
 
 // startGoroutine runs work unless the log is closed. It requires l.mutex.
@@ -48,23 +52,21 @@ func (l *Log) requestJob(j *job, name string, slots *semaphore.Weighted, work fu
 			l.mutex.Unlock()
 			err := work(ctx, failureCount)
 			slots.Release(1)
+			failureCount++
 			if err == nil {
 				failureCount = 0
-			} else {
-				delay := min(minRetryDelay<<min(failureCount, 8), maxRetryDelay)
-				failureCount++
-				// Earlier failures are usual while a peer starts.
-				if delay == maxRetryDelay/2 && ctx.Err() == nil {
-					l.manager.config.Logger.Warn("work on key files keeps failing", "log", l.log, "work", name, "error", err)
-				}
-				timer.Wait(ctx, delay)
+			} else if failureCount == reportedFailureCount && ctx.Err() == nil {
+				l.manager.config.Logger.Warn("work on key files keeps failing", "log", l.log, "work", name, "error", err)
 			}
 			l.mutex.Lock()
 			isRepeated := err != nil || j.isRequested
-			j.isRunning = isRepeated
+			j.isRunning, j.isFailing = isRepeated, failureCount >= reportedFailureCount
 			l.mutex.Unlock()
 			if !isRepeated {
 				return
+			}
+			if err != nil {
+				timer.Wait(ctx, min(minRetryDelay<<min(failureCount-1, reportedFailureCount), maxRetryDelay))
 			}
 		}
 	})

@@ -17,9 +17,6 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
-// urgentMergeFileCount is the number of files from which merges no longer yield to other background work. Each file slows each append.
-const urgentMergeFileCount = 32
-
 // Log is the key files of one replica.
 type Log struct {
 	manager *Manager
@@ -150,6 +147,7 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	if err != nil {
 		return err
 	}
+	defer l.measureFiles()
 	defer l.reportChange()
 	l.mutex.Lock()
 	queue, floor := slices.Clone(l.queue), l.state.Floor
@@ -198,11 +196,8 @@ func (l *Log) mergeFiles(ctx context.Context, _ int) error {
 	if l.manager.config.IsDiskFull() {
 		return nil
 	}
-	class := iosched.Maintenance
-	if len(set.ListRanges()) >= urgentMergeFileCount {
-		class = iosched.Snapshot
-	}
-	isRepeatNeeded, err := set.Compact(ctx, class, l.getState().Window)
+	// A busy disk would give iosched.Maintenance less than the merges need, and each further file slows each append.
+	isRepeatNeeded, err := set.Compact(ctx, iosched.Snapshot, l.getState().Window)
 	if errors.Is(err, keyindex.ErrCorrupt) {
 		l.reportDamage(err)
 	}

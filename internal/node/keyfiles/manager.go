@@ -65,6 +65,8 @@ type Manager struct {
 	filterBudget, queueBudget                                 *semaphore.Weighted
 	writeSlots, mergeSlots, fillSlots, loadSlots, searchSlots *semaphore.Weighted
 	searchedKeyCount, peerSearchCount                         atomic.Int64
+	// isDiskSlow means that the last search has taken peerSearchDelay. The next ones then ask the peers at once.
+	isDiskSlow atomic.Bool
 
 	// rootMutex guards isRootDurable.
 	rootMutex     iolock.Mutex

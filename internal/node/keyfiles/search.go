@@ -5,18 +5,18 @@ package keyfiles
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
-	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
 	// peerSearchDelay is the time after which a search also asks the other replicas, so that a slow disk costs no deadline.
-	peerSearchDelay = 100 * time.Millisecond
+	peerSearchDelay = 50 * time.Millisecond
 	// searchTimeout ends a search that nobody answers. The replica then begins another, with the appends that still wait.
 	searchTimeout = 2 * time.Second
 	// filterCheckInterval spaces the loads of a log's filters, and the evictions of those that were not used in between.
@@ -62,38 +62,42 @@ func (l *Log) Search(start, end uint64, hashes []sequencer.KeyHash) {
 	})
 }
 
-// searchReplicas returns the first answer of the local files and the peers, or nil.
+// searchReplicas returns the first answer of the local files and the peers, or nil. The local search may hang in a read.
 func (l *Log) searchReplicas(ctx context.Context, required keyindex.Range, hashes []sequencer.KeyHash) searchResults {
-	// Each of the two goroutines sends one value. The local one may hang in a read.
-	answers := make(chan searchResults, 2)
-	delayContext, endDelay := context.WithCancel(ctx)
-	defer endDelay()
+	isDiskSlow := &l.manager.isDiskSlow
+	localAnswer, peerAnswer := make(chan searchResults, 1), make(chan searchResults, 1)
 	l.jobs.Go(func() {
+		startTime := time.Now()
 		results, err := l.searchFiles(ctx, required, hashes)
-		answers <- results
-		if err != nil {
-			endDelay()
+		if err == nil && time.Since(startTime) < peerSearchDelay {
+			isDiskSlow.Store(false)
 		}
+		localAnswer <- results
 	})
-	l.jobs.Go(func() {
-		timer.Wait(delayContext, peerSearchDelay)
-		var results searchResults
-		if ctx.Err() == nil && (len(answers) == 0 || delayContext.Err() != nil) {
-			results = l.searchPeers(ctx, required, hashes)
-		}
-		answers <- results
-	})
-	for range cap(answers) {
+	startPeerSearch := sync.OnceFunc(func() { l.jobs.Go(func() { peerAnswer <- l.searchPeers(ctx, required, hashes) }) })
+	if isDiskSlow.Load() {
+		startPeerSearch()
+	}
+	delay := time.NewTimer(peerSearchDelay)
+	defer delay.Stop()
+	var results searchResults
+	for pendingCount := 2; results == nil && pendingCount > 0; {
 		select {
-		case results := <-answers:
-			if results != nil {
-				return results
-			}
+		case results = <-localAnswer:
+			delay.Stop()
+			pendingCount--
+		case results = <-peerAnswer:
+			pendingCount--
+		case <-delay.C:
+			isDiskSlow.Store(true)
 		case <-ctx.Done():
 			return nil
 		}
+		if results == nil {
+			startPeerSearch()
+		}
 	}
-	return nil
+	return results
 }
 
 func (l *Log) searchFiles(ctx context.Context, required keyindex.Range, hashes []sequencer.KeyHash) (searchResults, error) {

@@ -32,6 +32,9 @@ func (u *diskUsage) addKeys(keyCount int, window time.Duration) {
 
 // predictGrowthBytes returns what the files gain until they hold a whole window at the recent rate.
 func (u diskUsage) predictGrowthBytes(window time.Duration) int64 {
+	if u.keyCount == 0 {
+		return 0
+	}
 	u.addKeys(0, window)
 	return max(int64(u.keyCount*ratePeriodsPerWindow*diskBytesPerKey)-u.storedBytes, 0)
 }
@@ -53,8 +56,9 @@ type Stats struct {
 	// FilterBytes is the memory of the filters and indexes. UnfilteredLogCount logs read the disk for new keys, because that is full.
 	FilterBytes        int64
 	UnfilteredLogCount int
-	// IncompleteLogCount logs are trying to get a range of keys.
-	IncompleteLogCount int
+	// FailingLogCount logs, such as FailingLog, have failed for seconds to write or get a file.
+	FailingLogCount int
+	FailingLog      ids.LogID
 	// SearchedKeyCount keys have needed a disk, and PeerSearchCount searches have asked another replica.
 	SearchedKeyCount, PeerSearchCount int64
 }
@@ -64,20 +68,19 @@ func (m *Manager) ComputeStats() Stats {
 	stats := Stats{SearchedKeyCount: m.searchedKeyCount.Load(), PeerSearchCount: m.peerSearchCount.Load()}
 	var maxGrowthBytes int64
 	for _, l := range m.listLogs() {
-		set := l.set.Load()
-		if set == nil {
-			continue
+		if set := l.set.Load(); set != nil {
+			stats.FilterBytes += set.GetResidentBytes()
+			stats.FileCount += set.CountFiles()
 		}
-		stats.FilterBytes += set.GetResidentBytes()
-		stats.FileCount += set.CountFiles()
 		l.mutex.Lock()
 		growthBytes := l.usage.predictGrowthBytes(l.state.Window)
 		stats.StoredBytes += l.usage.storedBytes
 		if l.filters.isShort {
 			stats.UnfilteredLogCount++
 		}
-		if l.fillJob.isRunning {
-			stats.IncompleteLogCount++
+		if l.fillJob.isFailing || l.writeJob.isFailing {
+			stats.FailingLogCount++
+			stats.FailingLog = l.log
 		}
 		l.mutex.Unlock()
 		stats.GrowthBytes += growthBytes

@@ -43,8 +43,8 @@ var busyErrors = [...]error{
 		200*time.Millisecond),
 	replica.CauseThrottle: newBusyError("the log's writers are throttled while a replica recovers",
 		50*time.Millisecond),
-	replica.CauseKeys: newBusyError("the log's idempotency keys fill their share of a node's memory: "+
-		"lower the log's --idempotency-window, or raise --memory-limit", time.Second),
+	replica.CauseKeys: newBusyError("the log's idempotency keys fill their share of a node's memory, because they reach no "+
+		"key file: see 'weir status', or raise --memory-limit", 200*time.Millisecond),
 	replica.CauseProducers: newBusyError("the log's producers fill their share of a node's memory",
 		200*time.Millisecond),
 	replica.CauseCursors: newBusyError("the log's cursors fill their share of a node's memory: "+

@@ -50,6 +50,7 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 		b.addProblem(severityWarning, health.CauseDiskSpace.String(), name, findings.hosted,
 			"%s has %s of disk space left", name, humanize.IBytes(status.DiskFreeBytes))
 	}
+	b.diagnoseKeyFiles(name, status)
 	if status.DegradedCause == health.CauseFsync.String() || fsyncDelay >= reportedFsyncDelay {
 		b.addProblem(severityWarning, health.CauseFsync.String(), name, findings.hosted,
 			"%s is slow: an fsync takes %v", name, fsyncDelay.Round(time.Millisecond))

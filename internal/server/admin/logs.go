@@ -208,7 +208,7 @@ func placeLogs(
 			nodes[0], nodes[leader] = nodes[leader], nodes[0]
 		}
 		logs[i] = catalog.NewLog(state.NextLogID+ids.LogID(i), name, nodes)
-		logs[i].Settings = settings
+		logs[i].Settings = applyDefaultWindow(state, settings)
 		if state.ClusterVersion() >= ids.ClusterVersion4 {
 			logs[i].SettingsHistoryID = state.HistoryID()
 		}
@@ -227,6 +227,14 @@ func checkLeaderZone(state *catalog.State, settings catalog.Settings) error {
 			catalog.ErrInvalidArgument, settings.LeaderZone)
 	}
 	return state.RequireClusterVersion("leader_zone", ids.ClusterVersion4)
+}
+
+// applyDefaultWindow keeps the short window of v0.3.0 while a node may hold all keys in memory.
+func applyDefaultWindow(state *catalog.State, settings catalog.Settings) catalog.Settings {
+	if state.ClusterVersion() >= ids.ClusterVersion4 {
+		settings.IdempotencyWindow = cmp.Or(settings.IdempotencyWindow, sequencer.NewLogKeyWindow)
+	}
+	return settings
 }
 
 func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
@@ -285,6 +293,9 @@ func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.Upda
 	log.Settings, err = mergeSettings(former, request)
 	if err == nil && request.LeaderZone != nil {
 		err = checkLeaderZone(state, log.Settings)
+	}
+	if request.IdempotencyWindowMs != nil {
+		log.Settings = applyDefaultWindow(state, log.Settings)
 	}
 	switch version := state.ClusterVersion(); {
 	case err != nil:

@@ -7,7 +7,7 @@ import (
 
 // budgetRemedies has what an operator can do about a full budget, besides raising the memory limit.
 var budgetRemedies = [len(credit.StateNames)]string{
-	credit.Keys:      "lower their --idempotency-window",
+	credit.Keys:      "finish the upgrade, check the disks of their replicas",
 	credit.Producers: "use fewer clients",
 	credit.Cursors:   "delete cursors",
 }

@@ -60,6 +60,7 @@ func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv
 		logs[i] = ids.LogID(id)
 	}
 	if len(logs) == 0 {
+		status.KeyFiles = convertKeyFileStats(state, local.ComputeKeyFileStats())
 		status.ArchivesPending = s.cluster.HasPendingArchives() // An archive is listed before it stops being pending.
 		status.Archives = ListArchives(local.Archives(), s.cluster.Name())
 	}
