@@ -55,10 +55,6 @@ func (r *Run) StartCluster(settings Settings) {
 	settings.NodeCount = cmp.Or(settings.NodeCount, 3)
 	settings.BacklogLimitBytes = cmp.Or(settings.BacklogLimitBytes, 64*MiB)
 	settings.BacklogLimitEntries = cmp.Or(settings.BacklogLimitEntries, 100_000)
-	if r.HasIdempotencyKeys && r.IsFullSize {
-		// One log may use an eighth of the limit for the keys of its idempotency window.
-		settings.MemoryLimitBytes = cmp.Or(settings.MemoryLimitBytes, 4*GiB)
-	}
 	settings.MemoryLimitBytes = cmp.Or(settings.MemoryLimitBytes, GiB)
 	r.settings = settings
 	arguments := []string{

@@ -13,7 +13,7 @@ import (
 
 const (
 	keyedClientCount = 3
-	// keyedRetryLimit ends an append's retries well inside the default idempotency window of 2 minutes.
+	// keyedRetryLimit ends an append's retries well inside the default idempotency window.
 	keyedRetryLimit = 20 * time.Second
 	// maxRepeatDelay bounds the random delay before an acknowledged append is sent again.
 	maxRepeatDelay = 4 * time.Second

@@ -86,7 +86,6 @@ func runLostReply(r *Run) {
 	retryAfterFailover(r, log, c, "after a snapshot", appends...)
 	r.CheckHistory(r.Logs, "history before the trim")
 
-	// Retention keeps the record of a live idempotency key, so only the producer's record can be trimmed.
 	log = r.CreateNamedLogs(&weirv1.CreateLogsRequest{
 		Names: []string{"log-1"}, Settings: &weirv1.LogSettings{RetentionBytes: retentionBytes},
 	})[0]
@@ -95,8 +94,8 @@ func runLostReply(r *Run) {
 	r.fillLog(log, 3*retentionBytes)
 	appends = append(appends, commitAppend(r, log, true))
 	r.fillLog(log, 2*retentionBytes)
-	r.WaitUntil(CallTimeout, "retention removes the first append", func() error {
-		if replica := r.FetchReplica(r.FindLeader(log), log); replica.GetFirstOffset() <= appends[0].offset {
+	r.WaitUntil(CallTimeout, "retention removes both appends", func() error {
+		if replica := r.FetchReplica(r.FindLeader(log), log); replica.GetFirstOffset() <= appends[1].offset {
 			return fmt.Errorf("replica=%v", replica)
 		}
 		return nil

@@ -82,6 +82,15 @@ check_mutation 'WAL ignores a failed fsync' storage/wal/writer.go \
 	'err := w.active.file.Sync()' '_ = w.active.file.Sync(); var err error' fail-disk-operations
 check_mutation 'recovered log uses offsets again' control/catalog/used_offsets.go \
 	'return skipOffsets(max(recovery.Offset, log.MinOffset()), recovery.Nonce)' 'return 0' force-recovery
+check_mutation 'entry omits the match of a key file' core/sequencer/key_search.go 'if search.Match != (Key{}) {' 'if false {' repeat-keys
+check_mutation 'leader searches key files with a gap' storage/keyindex/lookup.go \
+	'return nil, 0, newCoverageError(files, required, searchedEnd)' 'searchedEnd = required.End' repeat-keys
+check_mutation 'key files expire before their window' core/sequencer/key_files.go \
+	'files.marks[0].creationSeconds < s.computeMinKeySeconds()' 'files.marks[0].creationSeconds < int64(s.logTime/time.Second)-8' repeat-keys
+check_mutation 'missing key file is not fetched' node/keyfiles/fill.go 'return l.importFiles(ctx, fetch)' 'return nil' repeat-keys
+check_mutation 'forced recovery drops the key files' node/keyfiles/recovery.go \
+	'iosched.Snapshot, endOffset)' 'iosched.Snapshot, 0)' repeat-keys
+check_mutation 'recent keys hold their records for the window' core/replica/replica.go 'r.fileKeys(now)' '' repeat-keys
 check_mutation 'upgrade entry precedes the cluster version' core/replica/settings.go \
 	'(r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)' 'ids.ClusterVersion4 > 0' heal $first_upgrade_seed
 check_mutation 'conversion precedes the checkpoint' storage/engine/convert.go \

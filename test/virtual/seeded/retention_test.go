@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Both limits keep more than idempotencyWindow, for which live keys hold the records anyway.
+	// Both limits keep more than idempotencyWindow, for which keys may hold the records anyway.
 	retentionAge   = 7 * time.Second
 	retentionBytes = 28 << 10
 	// maxRecordBytes is the most that one record counts toward retentionBytes.
