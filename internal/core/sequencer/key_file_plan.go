@@ -10,8 +10,9 @@ import (
 const (
 	// maxKeysPerFile bounds the keys that an event loop copies at once.
 	maxKeysPerFile = 1 << 17
-	// A quiet log files its keys after maxUnfiledKeyAge, unless they are fewer than minAgedKeyCount.
-	maxUnfiledKeyAge = 10 * time.Minute
+	// A quiet log files its keys after maxUnfiledKeyAge, unless they are fewer than minAgedKeyCount and hold back less than
+	// minTrimmedSegmentBytes. A disk that is completely full can write no key file, so a lowered retention frees only what precedes them.
+	maxUnfiledKeyAge = 2 * time.Minute
 	minAgedKeyCount  = 32
 )
 
@@ -55,7 +56,7 @@ func (s *State) IsKeyFileDue(firstStoredOffset uint64) bool {
 	if maxBytes := s.settings.Retention.MaxBytes; maxBytes > 0 {
 		limitBytes = min(limitBytes, maxBytes/2)
 	}
-	if s.end.bytes-s.keyFiles.endBytes >= limitBytes || s.keys.getByPosition(position).decode().Offset < firstStoredOffset {
+	if s.end.bytes-s.keyFiles.firstKeyBytes >= limitBytes || s.keys.getByPosition(position).decode().Offset < firstStoredOffset {
 		return true
 	}
 	dueTime, isPlanned := s.findKeyFileTime(position)
@@ -65,7 +66,7 @@ func (s *State) IsKeyFileDue(firstStoredOffset uint64) bool {
 // findKeyFileTime returns the log time at which the keys from position on need a file for their age, unless the first expires earlier.
 func (s *State) findKeyFileTime(position int) (dueTime time.Duration, isPlanned bool) {
 	age := s.settings.KeyWindow
-	if s.keys.getLength()-position >= minAgedKeyCount {
+	if s.keys.getLength()-position >= minAgedKeyCount || s.end.bytes-s.keyFiles.firstKeyBytes >= minTrimmedSegmentBytes {
 		age = min(age, maxUnfiledKeyAge)
 	}
 	if maxAge := s.settings.Retention.MaxAge; maxAge > 0 && maxAge < s.settings.KeyWindow {

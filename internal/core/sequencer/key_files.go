@@ -19,14 +19,15 @@ const (
 	maxKeyMarks       = 48
 )
 
-// keyFileState is the zero value until a log's first CommandFileKeys.
+// keyFileState is the zero value until an upgraded log has a key or a CommandFileKeys.
 type keyFileState struct {
 	// nonce identifies the key files of the log. A forced recovery keeps it.
 	nonce            uint64
 	recentFloor, end uint64
-	// endBytes and endSeconds are the log's total size and its log time, rounded up, when end was last raised.
-	endBytes   uint64
+	// endSeconds is the log time, rounded up, at which end was last raised.
 	endSeconds int64
+	// firstKeyBytes is at most the log's total size after the first key from end on. It is 0 if no key was created since then.
+	firstKeyBytes uint64
 	// marks is in offset order, and ends at recentFloor unless all keys below that have expired.
 	marks []keyMark
 }
@@ -76,7 +77,10 @@ func (s *logState) executeFileKeys(payload *Payload) {
 
 func (s *logState) raiseKeyFileEnd(end uint64) {
 	if files, end := &s.keyFiles, min(end, s.end.offset); end > files.end {
-		files.end, files.endBytes, files.endSeconds = end, s.end.bytes, int64(roundUpToSeconds(s.logTime))
+		files.end, files.endSeconds = end, int64(roundUpToSeconds(s.logTime))
+		if end == s.end.offset {
+			files.firstKeyBytes = 0
+		}
 	}
 }
 
@@ -128,11 +132,13 @@ func (s *AppliedState) AdoptKeyFiles(nonce, start, end uint64) {
 	s.raiseRecentKeyFloor()
 }
 
+func (f *keyFileState) isZero() bool { return f.nonce == 0 && f.firstKeyBytes == 0 }
+
 func (f *keyFileState) encode(data []byte) []byte {
-	if f.nonce == 0 {
+	if f.isZero() {
 		return data
 	}
-	data = appendVarints(data, f.nonce, f.recentFloor, f.end, f.endBytes, uint64(f.endSeconds), uint64(len(f.marks)))
+	data = appendVarints(data, f.nonce, f.recentFloor, f.end, f.firstKeyBytes, uint64(f.endSeconds), uint64(len(f.marks)))
 	for _, m := range f.marks {
 		data = appendVarints(data, m.offset, uint64(m.creationSeconds))
 	}
@@ -145,11 +151,11 @@ func (d *stateDecoder) readKeyFiles() (files keyFileState) {
 		return files
 	}
 	files = keyFileState{
-		nonce: d.readUint(), recentFloor: d.readUint(), end: d.readUint(), endBytes: d.readUint(), endSeconds: int64(d.readUint()),
+		nonce: d.readUint(), recentFloor: d.readUint(), end: d.readUint(), firstKeyBytes: d.readUint(), endSeconds: int64(d.readUint()),
 	}
 	for range d.readCount(maxKeyMarks) {
 		files.marks = append(files.marks, keyMark{offset: d.readUint(), creationSeconds: int64(d.readUint())})
 	}
-	d.failed = d.failed || files.nonce == 0
+	d.failed = d.failed || files.isZero()
 	return files
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -113,6 +114,7 @@ func (s *logState) createKey(payload *Payload, offset uint64) Key {
 	key := Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, HasCreationTime: s.isUpgraded}
 	if s.isUpgraded {
 		key.TimeSeconds = roundUpToSeconds(s.logTime)
+		s.keyFiles.firstKeyBytes = cmp.Or(s.keyFiles.firstKeyBytes, s.end.bytes)
 	} else {
 		key.TimeSeconds = s.assignLegacyExpiry(payload)
 	}

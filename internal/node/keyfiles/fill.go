@@ -103,7 +103,8 @@ func (l *Log) rebuildRange(ctx context.Context, offsets keyindex.Range, isLossAc
 		return writeErr
 	}
 	scanErr := l.manager.config.ScanRecords(l.log, offsets.Start, offsets.End, func(key sequencer.Key) error {
-		if keys = append(keys, key); len(keys) == rebuiltFileKeyCount {
+		keys = append(keys, key)
+		if len(keys) == rebuiltFileKeyCount {
 			return writeKeys(key.Offset)
 		}
 		return ctx.Err()

@@ -232,7 +232,8 @@ func (l *Log) Verify(ctx context.Context, class iosched.Class) (sizeBytes int64,
 	if err != nil {
 		return 0, err
 	}
-	if err = set.Verify(ctx, class); errors.Is(err, keyindex.ErrCorrupt) {
+	err = set.Verify(ctx, class)
+	if errors.Is(err, keyindex.ErrCorrupt) {
 		l.reportDamage(err)
 	} else {
 		l.reportChange()

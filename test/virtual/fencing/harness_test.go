@@ -34,9 +34,17 @@ type fixture struct {
 
 // runFixture calls test with a cluster whose testLog has the record "shared" on each of three replicas.
 func runFixture(t *testing.T, options virtual.Options, test func(*testing.T, fixture)) {
+	runFixtureWithSettings(t, options, nil, test)
+}
+
+func runFixtureWithSettings(t *testing.T, options virtual.Options, settings *weirv1.LogSettings, test func(*testing.T, fixture)) {
 	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
 		f := fixture{Cluster: c, t: t}
-		c.CreateLogs(3, testLog)
+		c.WaitUntil("the log is created", func(ctx context.Context) error {
+			request := &weirv1.CreateLogsRequest{Names: []string{testLog}, ReplicaCount: 3, Settings: settings, IfAbsent: true}
+			_, err := c.Admin().CreateLogs(ctx, request)
+			return err
+		})
 		f.appendValues(c.Nodes[0], testLog, "shared")
 		c.VerifyReplicas()
 		test(t, f)

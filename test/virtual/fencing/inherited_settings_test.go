@@ -140,7 +140,7 @@ func TestDescriptionHasTheRetentionThatARecoveredCatalogHasLost(t *testing.T) {
 		description, err := survivor.Admin.DescribeLog(f.newContext(callTimeout), &weirv1.DescribeLogRequest{Name: testLog})
 		require.NoError(t, err)
 		require.EqualValues(t, time.Hour.Milliseconds(), description.Settings.RetentionMs)
-		require.Zero(t, description.Settings.IdempotencyWindowMs, "the default")
+		require.EqualValues(t, (24 * time.Hour).Milliseconds(), description.Settings.IdempotencyWindowMs, "the default")
 
 		list, err := survivor.Admin.ListLogs(f.newContext(callTimeout), &weirv1.ListLogsRequest{Prefix: testLog})
 		require.NoError(t, err)

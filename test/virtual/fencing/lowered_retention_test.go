@@ -21,7 +21,7 @@ const largeValueBytes = 1_000_000
 // appendLargeValue returns once the value is in a file and a trim may remove it.
 func (f fixture) appendLargeValue(t *testing.T) {
 	f.appendWithoutKey(strings.Repeat("x", largeValueBytes))
-	time.Sleep(replica.DefaultKeyWindow + checkpointTime) // A live key would keep its record.
+	time.Sleep(replica.DefaultKeyWindow + checkpointTime) // A key keeps its record until it moves to a file.
 	require.True(t, f.hasLargeSegment())
 }
 

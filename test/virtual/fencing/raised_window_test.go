@@ -42,7 +42,7 @@ func (f fixture) requireExtendedKey() {
 
 func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
+	runWithFormerDefaultWindow(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
 		require.NoError(t, f.tryRaiseWindow(f.Nodes[0]))
 		// The first start replays the extension, and the second finds it in a checkpoint.
 		for range 2 {
@@ -55,14 +55,19 @@ func TestRaisedWindowExtendsLiveKeys(t *testing.T) {
 }
 
 func (f fixture) trySetDefaultWindow(node *virtual.Node) error {
-	request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(0))}
+	request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(replica.DefaultKeyWindow.Milliseconds()))}
 	_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
 	return err
 }
 
+// runWithFormerDefaultWindow is runFixture for a log with the default window of v0.3.0, which keeps that when it is named again.
+func runWithFormerDefaultWindow(t *testing.T, options virtual.Options, test func(*testing.T, fixture)) {
+	runFixtureWithSettings(t, options, &weirv1.LogSettings{IdempotencyWindowMs: uint64(replica.DefaultKeyWindow.Milliseconds())}, test)
+}
+
 func TestUnchangedWindowExtendsNoKey(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
+	runWithFormerDefaultWindow(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
 		time.Sleep(replica.DefaultKeyWindow * 3 / 4)
 		f.appendValues(f.FindLeader(testLog), testLog, "later")
 		f.WaitUntil("the update is confirmed", func(context.Context) error { return f.trySetDefaultWindow(f.Nodes[0]) })
@@ -74,7 +79,7 @@ func TestUnchangedWindowExtendsNoKey(t *testing.T) {
 
 func TestUnchangedWindowExtendsNoKeyAfterARestart(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
+	runWithFormerDefaultWindow(t, virtual.Options{NodeCount: 3}, func(t *testing.T, f fixture) {
 		time.Sleep(replica.DefaultKeyWindow * 3 / 4)
 		f.appendValues(f.FindLeader(testLog), testLog, "later")
 		f.powerCycleNodes()
@@ -88,7 +93,7 @@ func TestUnchangedWindowExtendsNoKeyAfterARestart(t *testing.T) {
 
 func TestUnchangedWindowSucceedsDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+	runWithFormerDefaultWindow(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		f.lowerClusterVersion(ids.ClusterVersion3)
 		for _, node := range replicas {

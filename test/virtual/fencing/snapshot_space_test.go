@@ -106,11 +106,10 @@ func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T
 func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		const secondSegmentOffset = 70 // 69 values of 980,000 bytes fill a segment, and end between two marks.
-		time.Sleep(replica.DefaultKeyWindow + checkpointTime)
-		// A pause after these appends would put a mark at secondSegmentOffset.
+		const secondSegmentOffset = 70 // 69 values of 980,000 bytes fill a segment.
 		f.appendRepeatedly(testLog, secondSegmentOffset-1, 980_000)
-		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Without a key file, its live key keeps the second segment.
+		time.Sleep(checkpointTime) // The key of "shared" moves to a file.
+		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Without the file .keys, its recent key keeps the second segment.
 		time.Sleep(checkpointTime)
 		f.recoverFromSnapshotReceiver(t, ".keys")
 		for _, node := range f.Nodes {
