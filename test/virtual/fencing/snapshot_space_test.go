@@ -108,7 +108,7 @@ func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		const secondSegmentOffset = 70 // 69 values of 980,000 bytes fill a segment.
 		f.appendRepeatedly(testLog, secondSegmentOffset-1, 980_000)
-		time.Sleep(checkpointTime) // The key of "shared" moves to a file.
+		time.Sleep(checkpointTime)                              // The key of "shared" moves to a file.
 		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Without the file .keys, its recent key keeps the second segment.
 		time.Sleep(checkpointTime)
 		f.recoverFromSnapshotReceiver(t, ".keys")
