@@ -105,6 +105,7 @@ func (c *Client) submitAppend(
 		return nil
 	}
 	now := c.getTime()
+	c.closedLoop.recordSubmission(now)
 	deadline := now + c.config.appendTimeout
 	if contextDeadline, ok := ctx.Deadline(); ok {
 		deadline = min(deadline, contextDeadline.Sub(c.startTime))

@@ -45,6 +45,7 @@ type Client struct {
 	_             cpu.CacheLinePad
 	bufferedBytes atomic.Int64
 	outcomes      outcomes.Counter
+	closedLoop    closedLoopDetector
 
 	nodesMutex sync.Mutex
 	nodes      map[string]*node

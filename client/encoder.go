@@ -51,6 +51,7 @@ type appendEnvelope struct {
 	// sendTimeMs is the start of timeout on the node's clock.
 	sendTimeMs   uint64
 	minKeyWindow time.Duration
+	isOpenLoop   bool
 	// A producerID of 0 sends the append without a sequence number.
 	producerID          uint64
 	epoch               uint32
@@ -167,6 +168,7 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))
 	message.RecoveryGeneration = envelope.recoveryGeneration
 	message.SendTimeMs = envelope.sendTimeMs
+	message.IsOpenLoop = envelope.isOpenLoop
 	message.Records = e.records[:len(batch.Records)]
 	message.IdempotencyKey = batch.IdempotencyKey
 	message.ExpectedOffset = batch.ExpectedOffset

@@ -15,6 +15,9 @@ import (
 // wake-up of sendBatches costs it less than the system call.
 const idleDelay = time.Millisecond
 
+// entryLeadDivisor is the fraction of the batch period by which appends to an entry node are sent earlier.
+const entryLeadDivisor = 2
+
 // maxInlineBytes is the largest append that its submitter encrypts and writes itself, while it holds the mutexes.
 const maxInlineBytes = 16 << 10
 
@@ -50,17 +53,21 @@ func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSen
 }
 
 // computeDueTime returns when to send a batch whose first append is about to be added. It needs the mutex.
-func (s *session) computeDueTime(now time.Duration) time.Duration {
-	interval := s.node.client.config.batchInterval
+func (s *session) computeDueTime(now time.Duration, isOpenLoop bool) time.Duration {
 	if dueTime := s.nextSendTime + s.overloadInterval; s.overloadInterval > 0 && dueTime > now {
 		return dueTime
 	}
-	// A caller that has waited for the last answer would lose throughput by any delay.
-	followsAnswer := s.attempts.isEmpty() && (s.batchPeriod == 0 || now-s.responseTime < idleDelay)
-	if followsAnswer || interval == 0 {
+	switch {
+	case s.batchPeriod > 0 && isOpenLoop && s.isEntry.Load():
+		// The entry node forwards at the multiples of the period.
+		leadTime := s.batchPeriod / entryLeadDivisor
+		return s.clock.RoundUp(max(now, s.nextSendTime)+leadTime, s.batchPeriod) - leadTime
+	case s.batchPeriod > 0 && isOpenLoop:
+		return s.clock.RoundUp(max(now, s.nextSendTime), s.batchPeriod)
+	case s.attempts.isEmpty() || s.node.client.config.batchInterval == 0:
 		return now
 	}
-	return s.clock.RoundUp(max(now, s.nextSendTime), s.batchPeriod)
+	return max(now, s.nextSendTime)
 }
 
 // recordSend allows one write per batch interval on average. A session may run one interval ahead, so that the jitter

@@ -91,9 +91,9 @@ type session struct {
 	// firstEnqueueTime is when the oldest attempt in unsent was added.
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
-	// batchPeriod is that of the latest response, which arrived at responseTime.
-	batchPeriod, responseTime time.Duration
-	// isNodeBusy means that the latest response had a batch period, overload or many clients; see also recordDial.
+	// batchPeriod is that of the latest response.
+	batchPeriod time.Duration
+	// isNodeBusy means that the latest response reported a high load, overload or many clients; see also recordDial.
 	isNodeBusy bool
 	// maxAppendBytes is the node's limit, or 0 if it has named none.
 	maxAppendBytes int
@@ -185,11 +185,13 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
+	isOpenLoop := s.node.client.config.batchInterval > 0 && !s.node.client.closedLoop.isDetected(now)
 	if s.unsentBytes == 0 {
-		s.dueTime = s.computeDueTime(now)
+		s.dueTime = s.computeDueTime(now, isOpenLoop)
 	}
 	s.wasUsed = true
 	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
+	unsent.envelope.isOpenLoop = isOpenLoop
 	if s.unsentBytes == 0 {
 		s.startWatchdog()
 		isSent := s.trySendInline(&unsent, now)
@@ -219,7 +221,8 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	s.isConnected = true
 	s.maxAppendBytes = max(s.maxAppendBytes, int(response.MaxAppendBytes))
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
-	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients || response.IsEntry
+	s.isNodeBusy = (s.batchPeriod > 0 && !response.HasSpareCapacity) ||
+		response.IsOverloaded || response.HasManyClients || response.IsEntry
 	s.isEntry.Store(response.IsEntry)
 	s.nextLogID.Store(response.NextLogId)
 	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
@@ -271,7 +274,7 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	s.mutex.Lock()
 	now := s.node.client.getTime()
 	isFirst := !s.isConnected
-	s.clock.AddReading(response.otherFields.NodeTimeMs, now)
+	s.clock.AddResponse(&response.otherFields, now)
 	if s.isProbing && s.probeAge >= s.node.client.config.silenceTimeout && !isFirst && !response.otherFields.IsOverloaded {
 		s.transmitTime.Store(int64(now))
 	}
@@ -279,8 +282,10 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	for index := range response.results {
 		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
 	}
-	s.responseTime = now
 	s.mutex.Unlock()
+	if len(answered) > 0 {
+		s.node.client.closedLoop.recordResponse(now)
+	}
 	if isFirst && s.onConnect != nil {
 		s.onConnect()
 	}

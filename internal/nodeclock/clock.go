@@ -4,6 +4,8 @@ package nodeclock
 import (
 	"sync/atomic"
 	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
 // clockReadingLifetime keeps the drift between the sender's clock and a node's to about a millisecond.
@@ -29,6 +31,12 @@ func (c *Clock) AddReading(nodeTimeMs uint64, now time.Duration) {
 	if nodeTimeMs > c.ConvertTime(now) || now-c.reading.Load().receiveTime >= clockReadingLifetime {
 		c.reading.Store(&clockReading{nodeTimeMs: nodeTimeMs, receiveTime: now})
 	}
+}
+
+// AddResponse is AddReading for the node's time in response.
+func (c *Clock) AddResponse(response *weirv1.AppendStreamResponse, now time.Duration) {
+	remainder := min(time.Duration(response.NodeTimeRemainderUs)*time.Microsecond, time.Millisecond)
+	c.AddReading(response.NodeTimeMs, now-remainder)
 }
 
 // ConvertTime returns the node's time in milliseconds at senderTime, or 0 if there is no reading.

@@ -336,13 +336,13 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 				TimeoutStart:       a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
 				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
 				MinKeyWindow:       time.Duration(request.MinKeyWindowMs) * time.Millisecond,
+				IsOpenLoop:         request.IsOpenLoop,
 				RequestID:          request.RequestId,
 				Origin:             a.service.chargeAppend(caller, queueDelay),
 			})
 		}
 	}
 	if len(batch) > 0 {
-		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
 		// The send time of an append that was forwarded is now on its leader's clock, so only batch tells the delay.
 		delay := batch[0].TimeoutStart.Sub(cmp.Or(batch[0].SendTime, batch[0].TimeoutStart))
 		isEvidence := !a.isForwarded && a.transit.recordArrival(a.service.clock.readElapsed(), delay, queueDelay)
@@ -512,9 +512,7 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 		a.service.countStreamResults(storage.response.Results)
 	}
 	now := a.service.clock.readElapsed()
-	a.service.pacer.recordResults(a, results, now)
 	storage.response.NodeTimeMs = uint64(now.Milliseconds())
-	storage.response.BatchPeriodMs = a.service.pacer.getPeriodMs(storage.response.NodeTimeMs)
 	storage.response.HasManyClients = a.service.heartbeats.hasManyStreams()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.ClusterVersion = uint32(a.service.cluster.Catalog().ClusterVersion())
@@ -527,6 +525,9 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 		a.hasNamedCluster.Store(storage.response.ClusterId != "")
 	}
 	localNode := a.service.localNode()
+	if localNode != nil {
+		setBatchPeriod(&storage.response, localNode, now)
+	}
 	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (localNode != nil && localNode.IsOverloaded())
 	a.hasResponded.Store(true)
 	return storage

@@ -270,6 +270,8 @@ func (*fakeMember) RecordClientDelay(time.Duration, int) {}
 
 func (m *fakeMember) IsOverloaded() bool { return m.isOverloaded.Load() }
 
+func (m *fakeMember) GetBatchPeriod() (time.Duration, bool) { return 0, true }
+
 func (m *fakeMember) waitWhileFrozen(ctx context.Context) {
 	if m.isFrozen.Load() {
 		m.fixture.leader.Store(3)

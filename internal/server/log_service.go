@@ -46,7 +46,6 @@ type logService struct {
 	forwarder        *forward.Forwarder
 	entries          *entry.Forwarder
 	responses        *responseBudget
-	pacer            batchPacer
 	heartbeats       heartbeatSweeper
 	unaryCallCount   atomic.Int64
 	entryStreamCount atomic.Int64
@@ -78,7 +77,6 @@ func newLogService(
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
 		heartbeats:      heartbeatSweeper{cpu: config.CPU, threadCount: config.ThreadCount},
 		cpu:             config.CPU,
-		pacer:           batchPacer{threadCount: config.ThreadCount},
 		clock:           newNodeClock(),
 		responses:       responses,
 		decodingSlots:   make(chan struct{}, maxDecodingStreams),

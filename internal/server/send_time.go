@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // nodeClock is the monotonic clock that a node shows to the senders of appends.
@@ -26,8 +27,9 @@ type nodeClock struct {
 }
 
 func newNodeClock() nodeClock {
-	// No reading is 0, which means that a message has none.
-	return nodeClock{id: rand.Uint64() | 1, startTime: time.Now().Add(-time.Millisecond)}
+	// No reading is 0, which means that a message has none. Its multiples of a batch period are those of the event loop.
+	startTime := timer.AlignToWallClock(time.Now().Add(-time.Millisecond), weirv1.MaxBatchPeriod)
+	return nodeClock{id: rand.Uint64() | 1, startTime: startTime}
 }
 
 func (c nodeClock) readElapsed() time.Duration { return time.Since(c.startTime) }

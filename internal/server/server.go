@@ -65,6 +65,7 @@ type Node interface {
 	SubmitAppends(appends []node.Append, sink node.AppendSink)
 	RecordClientDelay(delay time.Duration, appendCount int)
 	IsOverloaded() bool
+	GetBatchPeriod() (period time.Duration, hasSpareCapacity bool)
 	Append(ctx context.Context, request node.Append) (node.AppendResult, error)
 	Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error)
 	WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error

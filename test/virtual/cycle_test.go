@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -15,13 +16,13 @@ import (
 )
 
 const (
-	cycleLinkDelay, cycleSyncLatency = time.Millisecond, 500 * time.Microsecond
-	// cyclePeriod is the period of a node with one core at cycleLoadRate.
-	cycleLoadRate, cyclePeriod = 7500, 2 * time.Millisecond
+	cycleSyncLatency = 500 * time.Microsecond
+	// cycleLoadRate makes a node with one core busy.
+	cycleLoadRate = 7500
 )
 
-// runOnSingleCores runs test on three nodes whose event loops work in cycles at cycleLoadRate.
-func runOnSingleCores(t *testing.T, test func(*testing.T, *Cluster)) {
+// runOnSingleCores runs test on three nodes with one core each, which are linkDelay apart.
+func runOnSingleCores(t *testing.T, linkDelay time.Duration, test func(*testing.T, *Cluster)) {
 	t.Parallel()
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
 		for _, node := range c.Nodes {
@@ -29,7 +30,7 @@ func runOnSingleCores(t *testing.T, test func(*testing.T, *Cluster)) {
 			node.ThreadCount = 1
 			node.Disk.SetSpeed(disk.Speed{SyncLatency: cycleSyncLatency})
 		}
-		c.Network.SetLinks(ListNames(c.Nodes...), ListNames(c.Nodes...), network.Conditions{Delay: cycleLinkDelay})
+		c.Network.SetLinks(ListNames(c.Nodes...), ListNames(c.Nodes...), network.Conditions{Delay: linkDelay})
 		for _, node := range c.Nodes {
 			node.Start()
 		}
@@ -39,49 +40,66 @@ func runOnSingleCores(t *testing.T, test func(*testing.T, *Cluster)) {
 	})
 }
 
-func TestGroupCommitsAreSpacedOnlyUnderLoad(t *testing.T) {
-	runOnSingleCores(t, func(t *testing.T, c *Cluster) {
-		var mutex sync.Mutex
-		var intervals []time.Duration
-		previousTime := time.Now()
-		c.Nodes[0].ObserveWrites(func(write disk.Write) {
-			if strings.Contains(write.Path, "/wal/") && !strings.HasSuffix(write.Path, "end-marker") {
+func TestNodeMakesOneGroupCommitPerPeriodOnlyUnderLoad(t *testing.T) {
+	for _, test := range []struct {
+		linkDelay, period time.Duration
+		rate              int
+	}{
+		{50 * time.Microsecond, 4 * time.Millisecond, 2000},
+		{50 * time.Microsecond, 8 * time.Millisecond, cycleLoadRate},
+		{time.Millisecond, 8 * time.Millisecond, cycleLoadRate},
+	} {
+		t.Run(fmt.Sprintf("delay=%v,rate=%d", test.linkDelay, test.rate), func(t *testing.T) {
+			runOnSingleCores(t, test.linkDelay, func(t *testing.T, c *Cluster) {
+				var mutex sync.Mutex
+				var intervals []time.Duration
+				previousTime := time.Now()
+				c.Nodes[0].ObserveWrites(func(write disk.Write) {
+					if strings.Contains(write.Path, "/wal/") && !strings.HasSuffix(write.Path, "end-marker") {
+						mutex.Lock()
+						defer mutex.Unlock()
+						intervals = append(intervals, time.Since(previousTime))
+						previousTime = time.Now()
+					}
+				})
+				load := loadgen.Config{Logs: 6, Rate: test.rate, Duration: time.Second, RecordBytes: 16, Verify: true}
+				waitForResult := c.StartLoad(load)
+				time.Sleep(900 * time.Millisecond)
+				const sampleCount = 60
 				mutex.Lock()
-				defer mutex.Unlock()
-				intervals = append(intervals, time.Since(previousTime))
-				previousTime = time.Now()
-			}
-		})
-		load := loadgen.Config{Logs: 6, Rate: cycleLoadRate, Duration: time.Second, RecordBytes: 16, Verify: true}
-		waitForResult := c.StartLoad(load)
-		time.Sleep(900 * time.Millisecond)
-		const sampleCount = 150
-		mutex.Lock()
-		sample := slices.Sorted(slices.Values(intervals[len(intervals)-sampleCount:]))
-		mutex.Unlock()
-		// The median ignores the writes that no shard makes, such as those of checkpoints.
-		require.Greater(t, sample[sampleCount/2], cyclePeriod*9/10)
-		// The median has no upper bound: a cycle without entries for this node writes nothing, and one that ends without
-		// a new input delays the next by cycleSyncLatency.
-		periodicCount := len(slices.DeleteFunc(sample, func(interval time.Duration) bool {
-			return (interval - cyclePeriod).Abs() > cyclePeriod/20
-		}))
-		require.Greater(t, periodicCount, sampleCount/10)
-		result := waitForResult()
-		require.NoError(t, result.CheckCorrectness())
-		require.Zero(t, result.CountMissed())
+				sample := slices.Sorted(slices.Values(intervals[len(intervals)-sampleCount:]))
+				mutex.Unlock()
+				// The median ignores the writes that no shard makes, such as those of checkpoints.
+				require.InEpsilon(t, test.period, sample[sampleCount/2], 0.05)
+				result := waitForResult()
+				require.NoError(t, result.CheckCorrectness())
+				require.Zero(t, result.CountMissed())
+				require.Less(t, result.P99Ms, 2.1*test.period.Seconds()*1000)
 
-		time.Sleep(time.Second) // The client's batch period outlasts the load by half a second.
-		load.Rate = 20
-		load.Verify = false
-		// The client's own link and batching take under 0.5 ms.
-		expected := 2*cycleLinkDelay + cycleSyncLatency + 500*time.Microsecond
-		require.InDelta(t, expected.Seconds()*1000, c.StartLoad(load)().P50Ms, 0.3)
+				time.Sleep(time.Second)
+				load.Rate = 20
+				load.Verify = false
+				// The client's own link and batching take under 0.5 ms.
+				expected := 2*test.linkDelay + cycleSyncLatency + 500*time.Microsecond
+				require.InDelta(t, expected.Seconds()*1000, c.StartLoad(load)().P50Ms, 0.3)
+			})
+		})
+	}
+}
+
+// The rate of the callers is above that at which the nodes batch an open loop, and below that of a busy node.
+func TestCallersThatWaitForEachResultKeepTheirLatency(t *testing.T) {
+	const linkDelay = 50 * time.Microsecond
+	runOnSingleCores(t, linkDelay, func(t *testing.T, c *Cluster) {
+		for _, callerCount := range []int{1, 2} {
+			load := loadgen.Config{Logs: 6, Publishers: callerCount, Duration: time.Second, RecordBytes: 16}
+			require.Less(t, c.StartLoad(load)().P99Ms, 3.0, "callerCount=%d", callerCount)
+		}
 	})
 }
 
 func TestCyclesDoNotWaitForTheLeadersStalledDisk(t *testing.T) {
-	runOnSingleCores(t, func(t *testing.T, c *Cluster) {
+	runOnSingleCores(t, time.Millisecond, func(t *testing.T, c *Cluster) {
 		load := loadgen.Config{Logs: 1, Rate: cycleLoadRate, Duration: time.Second, RecordBytes: 16, Verify: true}
 		waitForResult := c.StartLoad(load)
 		leader := c.FindLeader(load.FormatLogName(0))

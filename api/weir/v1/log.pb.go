@@ -622,7 +622,10 @@ type StreamAppend struct {
 	TokenHash string `protobuf:"bytes,12,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
 	// If not 0, log names only a log with a lower ID, and otherwise gets NOT_FOUND. Give all attempts of an append the same
 	// AppendStreamResponse.next_log_id, so that none is stored in a later log of that name.
-	LogIdLimit    uint64 `protobuf:"varint,13,opt,name=log_id_limit,json=logIdLimit,proto3" json:"log_id_limit,omitempty"`
+	LogIdLimit uint64 `protobuf:"varint,13,opt,name=log_id_limit,json=logIdLimit,proto3" json:"log_id_limit,omitempty"`
+	// The publisher follows AppendStreamResponse.batch_period_ms, and a longer latency does not lower its rate. A node
+	// begins to batch at a lower load if most appends have this.
+	IsOpenLoop    bool `protobuf:"varint,14,opt,name=is_open_loop,json=isOpenLoop,proto3" json:"is_open_loop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +751,13 @@ func (x *StreamAppend) GetLogIdLimit() uint64 {
 	return 0
 }
 
+func (x *StreamAppend) GetIsOpenLoop() bool {
+	if x != nil {
+		return x.IsOpenLoop
+	}
+	return false
+}
+
 // AppendStreamResponse without results is a heartbeat.
 type AppendStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -760,9 +770,13 @@ type AppendStreamResponse struct {
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// The logs of which this node has become the leader since its last response, or shortly before the stream opened.
 	LedLogIds []uint64 `protobuf:"varint,5,rep,packed,name=led_log_ids,json=ledLogIds,proto3" json:"led_log_ids,omitempty"`
-	// If not 0, the node is busy, and asks for appends only when its clock is at a multiple of this period. The appends
+	// If not 0, the node asks for appends only when its clock is at a multiple of this period. The appends
 	// of all publishers then share their commits. A client may ignore it.
 	BatchPeriodMs uint32 `protobuf:"varint,6,opt,name=batch_period_ms,json=batchPeriodMs,proto3" json:"batch_period_ms,omitempty"`
+	// With batch_period_ms: the microseconds beyond node_time_ms.
+	NodeTimeRemainderUs uint32 `protobuf:"varint,17,opt,name=node_time_remainder_us,json=nodeTimeRemainderUs,proto3" json:"node_time_remainder_us,omitempty"`
+	// With batch_period_ms: the node is not busy, and batches only because most appends have is_open_loop.
+	HasSpareCapacity bool `protobuf:"varint,18,opt,name=has_spare_capacity,json=hasSpareCapacity,proto3" json:"has_spare_capacity,omitempty"`
 	// The node has more append streams than could reconnect in a second, so a client should keep its connection through
 	// a delay, and make few optional calls.
 	HasManyClients bool `protobuf:"varint,7,opt,name=has_many_clients,json=hasManyClients,proto3" json:"has_many_clients,omitempty"`
@@ -861,6 +875,20 @@ func (x *AppendStreamResponse) GetBatchPeriodMs() uint32 {
 		return x.BatchPeriodMs
 	}
 	return 0
+}
+
+func (x *AppendStreamResponse) GetNodeTimeRemainderUs() uint32 {
+	if x != nil {
+		return x.NodeTimeRemainderUs
+	}
+	return 0
+}
+
+func (x *AppendStreamResponse) GetHasSpareCapacity() bool {
+	if x != nil {
+		return x.HasSpareCapacity
+	}
+	return false
 }
 
 func (x *AppendStreamResponse) GetHasManyClients() bool {
@@ -2549,7 +2577,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\\\n" +
 	"\x13AppendStreamRequest\x12/\n" +
 	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xf9\x03\n" +
+	"\x05probe\x18\x02 \x01(\fR\x05probe\"\x9b\x04\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -2569,8 +2597,10 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\f \x01(\tR\ttokenHash\x12 \n" +
 	"\flog_id_limit\x18\r \x01(\x04R\n" +
-	"logIdLimitB\x12\n" +
-	"\x10_expected_offset\"\xf3\x04\n" +
+	"logIdLimit\x12 \n" +
+	"\fis_open_loop\x18\x0e \x01(\bR\n" +
+	"isOpenLoopB\x12\n" +
+	"\x10_expected_offset\"\xd6\x05\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2578,7 +2608,9 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\ranswers_probe\x18\x03 \x01(\bR\fanswersProbe\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1e\n" +
 	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\x12&\n" +
-	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\x12(\n" +
+	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\x123\n" +
+	"\x16node_time_remainder_us\x18\x11 \x01(\rR\x13nodeTimeRemainderUs\x12,\n" +
+	"\x12has_spare_capacity\x18\x12 \x01(\bR\x10hasSpareCapacity\x12(\n" +
 	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\b \x01(\tR\tclusterId\x12(\n" +

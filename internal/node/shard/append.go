@@ -42,6 +42,8 @@ type Append struct {
 	SendTime time.Time
 	// MinKeyWindow is that of replica.Timing.
 	MinKeyWindow time.Duration
+	// IsOpenLoop is that of weirv1.StreamAppend.
+	IsOpenLoop bool
 	// RequestID is returned in the result.
 	RequestID uint64
 	Origin    admission.Origin
@@ -105,7 +107,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		}
 		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
 	}
-	s.set.loop.cycle.recordQueueDelay(requests[0].Origin.QueueDelay)
+	s.set.loop.load.recordAppends(requests)
 	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
 		offers = append(offers, admission.Request{
@@ -359,6 +361,8 @@ func (b *completionBuffer) add(sink AppendSink, result AppendResult) {
 	}
 	b.groups[index].results = append(b.groups[index].results, result)
 }
+
+func (b *completionBuffer) isEmpty() bool { return len(b.groups) == 0 }
 
 func (b *completionBuffer) flush() {
 	for i := range b.groups {

@@ -7,51 +7,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCyclePeriodFollowsTheRateAndTheRoundTrip(t *testing.T) {
-	const coreCount = 2
-	for name, test := range map[string]struct {
-		ratePerCore         int
-		roundTrip, expected time.Duration
-	}{
-		"low rate":       {referenceRate / 16, time.Second, 0},
-		"quarter rate":   {referenceRate / 4, time.Second, referencePeriod / 2},
-		"highest rate":   {referenceRate * 100, time.Second, maxPeriod},
-		"short distance": {referenceRate, time.Millisecond, 2 * time.Millisecond},
-		"loopback":       {referenceRate * 100, 100 * time.Microsecond, 0},
-	} {
-		clock := cycleClock{entryCount: coreCount * test.ratePerCore}
-		clock.updatePeriod(time.Second, coreCount, test.roundTrip)
-		require.Equal(t, test.expected, clock.period, name)
+const testPeriod = 4 * time.Millisecond
+
+func TestCyclesFollowEachOtherInOrder(t *testing.T) {
+	clock := newCycleClock(time.Now())
+	defer clock.alarm.Close()
+	previous, cycleTime := clock.findCycle(time.Second, testPeriod)
+	for range 2 * cyclesPerPeriod {
+		phase, nextTime := clock.findCycle(cycleTime, testPeriod)
+		require.Equal(t, previous%cyclesPerPeriod+sendingCycle, phase)
+		require.InDelta(t, testPeriod/cyclesPerPeriod, nextTime-cycleTime, 1)
+		previous, cycleTime = phase, nextTime
 	}
 }
 
-func TestCyclesRunOnLoopbackWhileAppendsWaitForTheCPU(t *testing.T) {
-	var clock cycleClock
-	clock.recordQueueDelay(time.Second)
-	clock.recordQueueDelay(0)
-	clock.updatePeriod(time.Second, 1, 0)
-	require.Equal(t, maxPeriod, clock.period)
-	clock.updatePeriod(2*time.Second, 1, 0)
-	require.Zero(t, clock.period)
+func TestWritesDoNotStarveIfTheLoopMissesEveryWritingCycle(t *testing.T) {
+	clock := cycleClock{phase: sendingCycle, period: testPeriod}
+	require.True(t, clock.holdWrites(time.Second, true, true))
+	require.False(t, clock.holdWrites(time.Second+testPeriod, true, true))
+	require.True(t, clock.holdWrites(time.Second+2*testPeriod, true, true))
 }
 
-func TestFirstInputAfterAnEmptyCycleDoesNotWait(t *testing.T) {
-	clock := cycleClock{period: 4}
-	for _, step := range []struct {
-		now       time.Duration
-		hasInputs bool
-		expected  cyclePhase
-	}{{1, true, cycleStart}, {4, true, insideCycle}, {5, false, outsideCycle}, {6, true, cycleStart}} {
-		clock.beginIteration(step.now, step.hasInputs)
-		require.Equal(t, step.expected, clock.phase, "now=%v", step.now)
-		require.Equal(t, step.expected != outsideCycle, clock.isRunning.Load(), "now=%v", step.now)
-	}
-}
-
-func TestOverdueTimersDoNotWaitForTheEndOfACycle(t *testing.T) {
-	clock := cycleClock{period: 4}
-	clock.beginIteration(10, true)
-	require.EqualValues(t, 14, clock.computeDeadline(10, 11, 9))
-	require.EqualValues(t, 14, clock.computeDeadline(10, 99, 99), "inputs rely on an iteration at the end")
-	require.EqualValues(t, 10, clock.computeDeadline(10, 10, 99))
+func TestOnlyOverdueTimersCauseAnIterationOfTheirOwn(t *testing.T) {
+	const now, never = time.Second, time.Hour
+	clock := cycleClock{phase: writingCycle, period: testPeriod}
+	require.Equal(t, now+maxBackgroundDelay, clock.computeDeadline(now, now+1, never, never))
+	require.Equal(t, now+maxBackgroundDelay, clock.computeDeadline(now, never, never, never), "inputs rely on that iteration")
+	require.Equal(t, now, clock.computeDeadline(now, now, never, never))
 }

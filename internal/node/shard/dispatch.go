@@ -32,6 +32,8 @@ type replicaInputs struct {
 	durableSequence uint64
 	first, last     *dispatchedInput
 	isTimerDue      bool
+	// isDeferrable means that the last message has raft.FlagDeferrable.
+	isDeferrable bool
 }
 
 // prefetchAhead starts to load the replicas that run after hosted[position]. An element may be nil.
@@ -168,6 +170,7 @@ func (h *HostedReplica) run() {
 			if p := input.proposal; p != nil {
 				r.ProposeWithTiming(p.data, p.timing, p.token)
 			} else if input.message.To == h.id {
+				h.inputs.isDeferrable = input.message.Flags.Has(raft.FlagDeferrable)
 				r.Step(input.message)
 			} else {
 				h.shard.sendAbstention(input.message)

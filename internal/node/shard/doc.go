@@ -6,7 +6,7 @@
 // with the load, and the cost per append falls. An iteration with much work runs the shards concurrently, each
 // with frames of its own.
 //
-// Under load, proposals and replication messages wait for the start of the next cycle (cycle.go).
+// Under load, proposals and replication messages wait for the next cycle (load_meter.go, cycle.go).
 //
 // One goroutine at a time owns the loop. A goroutine that delivers a few inputs to an idle loop (a client's
 // stream, a peer's replication lane, the WAL's writer) runs the iteration itself, which saves a wake-up. All other

@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +50,8 @@ type eventLoop struct {
 	// isIterationScheduled means that an iteration will begin within milliseconds, without a request.
 	isIterationScheduled atomic.Bool
 	progress             progressMeter
-	cycle                cycleClock
+	load                 loadMeter
+	cycle                *cycleClock
 	// handovers passes the ownership to the loop's goroutine.
 	handovers chan struct{}
 	// stopped is closed when every shard has stopped and every request has its answer.
@@ -80,7 +80,7 @@ type output struct {
 
 func newEventLoop(set *Set) *eventLoop {
 	return &eventLoop{
-		set: set, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
+		set: set, cycle: newCycleClock(set.config.StartTime), handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
 		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
 		pacingDeadline: replica.NoDeadline,
 	}
@@ -89,6 +89,10 @@ func newEventLoop(set *Set) *eventLoop {
 // run is the loop's goroutine. It returns after the inboxes are closed.
 func (l *eventLoop) run() {
 	defer l.timer.Stop()
+	var cycles sync.WaitGroup
+	cycles.Go(l.runCycles)
+	defer cycles.Wait()
+	defer l.cycle.alarm.Close()
 	for {
 		select {
 		case <-l.handovers:
@@ -104,9 +108,19 @@ func (l *eventLoop) run() {
 	}
 }
 
+// runCycles begins each scheduled cycle on the goroutine that its alarm wakes.
+func (l *eventLoop) runCycles() {
+	for l.cycle.alarm.Wait() {
+		if l.request() {
+			for l.iterate() {
+			}
+		}
+	}
+}
+
 // addWork accounts for inputs that are queued. The caller then requests an iteration.
 func (l *eventLoop) addWork(work int) {
-	if l.pendingWork.Add(int64(work)) > maxInlineWork && !l.cycle.isRunning.Load() {
+	if l.pendingWork.Add(int64(work)) > maxInlineWork && !l.load.isBatching() {
 		l.wake()
 	}
 }
@@ -123,7 +137,7 @@ func (l *eventLoop) wake() {
 
 // requestDeferredIteration is wake for an input that no client waits for. Under load it needs no iteration of its own.
 func (l *eventLoop) requestDeferredIteration() {
-	if !l.isIterationScheduled.Load() && !l.cycle.isRunning.Load() {
+	if !l.isIterationScheduled.Load() && !l.load.isBatching() {
 		l.wake()
 	}
 }
@@ -135,18 +149,20 @@ func (l *eventLoop) runInline() {
 	}
 }
 
-// runOutsideCycle is runInline for inputs that wait for the end of a running cycle.
-func (l *eventLoop) runOutsideCycle() {
-	if !l.cycle.isRunning.Load() {
+// runOrScheduleCycle is runInline for inputs that wait for the next cycle while the node batches.
+func (l *eventLoop) runOrScheduleCycle() {
+	if period := l.load.getPeriod(); period > 0 {
+		l.cycle.schedule(period)
+	} else {
 		l.runInline()
 	}
 }
 
-// runForProposals is runOutsideCycle, except during a short group commit. The proposals' writes and messages would
+// runForProposals is runOrScheduleCycle, except during a short group commit. The proposals' writes and messages would
 // wait for its end anyway, and the iteration that follows it takes them.
 func (l *eventLoop) runForProposals() {
 	if !l.isIterationScheduled.Load() || l.set.services.WAL.SyncDelay() >= maxMessageDelay {
-		l.runOutsideCycle()
+		l.runOrScheduleCycle()
 	}
 }
 
@@ -180,8 +196,8 @@ func (l *eventLoop) iterate() bool {
 	l.health = l.set.services.LoadHealth()
 	l.progress.beginIteration(l.now)
 	work := l.pendingWork.Swap(0)
-	l.cycle.updatePeriod(l.now, l.set.config.ThreadCount, l.set.services.Transport.MedianRoundTrip())
-	l.cycle.beginIteration(l.now, work > 0)
+	l.load.update(l.now, l.set.config.ThreadCount, l.set.services.Transport.MedianRoundTrip())
+	l.cycle.beginIteration(l.now, l.load.getPeriod())
 	if work >= minParallelWork && len(shards) > 1 {
 		l.flushMessages() // They must precede what their shards send through other outputs.
 		l.runConcurrently(shards)
@@ -197,7 +213,7 @@ func (l *eventLoop) iterate() bool {
 		deadline = min(deadline, s.timers.nextDeadline())
 		isStopped = isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
-		l.cycle.entryCount += s.writtenEntryCount
+		l.load.entryCount += s.writtenEntryCount
 		s.writtenEntryCount = 0
 		if s.peerEvents.isPending() {
 			deadline = l.now
@@ -208,15 +224,16 @@ func (l *eventLoop) iterate() bool {
 		close(l.stopped) // The ownership is never released, so no iteration follows.
 		return false
 	}
-	deadline = l.cycle.computeDeadline(l.now, deadline, min(roundDeadline(l.flushDeadline), l.pacingDeadline))
+	deadline = l.cycle.computeDeadline(l.now, deadline, roundDeadline(l.flushDeadline), l.pacingDeadline)
 	if deadline <= l.now {
 		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
-	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
+	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now || l.cycle.phase != unbatched {
 		l.timerDeadline = deadline
 		l.timer.Reset(deadline - l.set.now())
 	}
 	// The end of the write usually comes first, and the timer bounds the wait.
-	l.isIterationScheduled.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
+	l.isIterationScheduled.Store(isWriting && l.cycle.phase == unbatched &&
+		l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
 	return !l.state.CompareAndSwap(loopOwned, 0)
 }
 
@@ -247,47 +264,55 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 // runInSequence emits the messages first, because a commit waits for them and then for the followers' writes.
 func (l *eventLoop) runInSequence(shards []*shard) {
 	out := l.outputs[0]
-	isWriting := false
-	hasWritten := false
-	hasBatch := false
+	var isWriting, hasWritten, hasBatch, isBatchAwaited, isStopped bool
 	for _, s := range shards {
 		previousSequence := s.durableSequence
 		s.processInputs(out)
 		isWriting = isWriting || s.isWriting()
 		hasWritten = hasWritten || s.durableSequence != previousSequence
 		hasBatch = hasBatch || !s.batch.IsEmpty()
+		isBatchAwaited = isBatchAwaited || s.isBatchAwaited
+		isStopped = isStopped || s.isStopped
 	}
-	delay := time.Duration(0)
-	if !hasWritten && out.outbox.HasMessages() {
-		delay = l.computeMessageDelay(isWriting, hasBatch)
-	}
-	l.flushDeadline = min(l.flushDeadline, l.now+delay)
-	if l.flushDeadline <= l.now || (l.pacingDeadline <= l.now && l.cycle.phase == outsideCycle) {
-		l.flushDeadline = replica.NoDeadline
-		l.pacingDeadline = out.outbox.FlushDue(l.now)
-	} else {
+	hasMessages := out.outbox.HasAwaitedMessages()
+	holdsResults := l.cycle.phase == betweenCycles && !isStopped
+	holdsWrites := l.cycle.holdWrites(l.now, hasBatch, isBatchAwaited) && !isStopped
+	holdsMessages := hasMessages && !hasWritten && l.holdMessages(isWriting, hasBatch && !holdsWrites)
+	if holdsMessages {
 		out.outbox.FlushControl()
+	} else {
+		l.flushDeadline = replica.NoDeadline
+		l.pacingDeadline = out.outbox.FlushDue(l.now, l.cycle.computeDeferral())
 	}
-	if l.cycle.phase == insideCycle && !slices.ContainsFunc(shards, func(s *shard) bool { return s.isStopped }) {
-		return
+	if !holdsWrites {
+		for _, s := range shards {
+			s.submitWrites()
+		}
 	}
-	for _, s := range shards {
-		s.submitWrites()
+	if !holdsResults {
+		out.completions.flush()
 	}
-	out.completions.flush()
+	if l.cycle.phase != unbatched && (holdsMessages || (holdsWrites && hasBatch) || !out.completions.isEmpty()) {
+		l.cycle.schedule(l.cycle.period)
+	}
 }
 
-// computeMessageDelay returns how long messages may wait for the end of a group commit, whose acknowledgements go to
-// the same peers.
-func (l *eventLoop) computeMessageDelay(isWriting, hasBatch bool) time.Duration {
+// holdMessages reports whether messages wait for the next cycle or for the end of a group commit, whose
+// acknowledgements go to the same peers. It sets flushDeadline.
+func (l *eventLoop) holdMessages(isWriting, beginsWrite bool) bool {
 	syncDelay := l.set.services.WAL.SyncDelay()
+	interval := l.cycle.period / cyclesPerPeriod
 	switch phase := l.cycle.phase; {
-	case phase == insideCycle, phase == cycleStart && hasBatch && syncDelay < l.cycle.period:
-		return l.cycle.period
-	case isWriting && syncDelay < maxMessageDelay:
-		return maxMessageDelay
+	case phase == betweenCycles:
+		return l.now < l.pacingDeadline
+	case phase != unbatched && beginsWrite && syncDelay < interval:
+		l.flushDeadline = min(l.flushDeadline, l.now+interval/2)
+	case phase == unbatched && isWriting && syncDelay < maxMessageDelay:
+		l.flushDeadline = min(l.flushDeadline, l.now+maxMessageDelay)
+	default:
+		return false
 	}
-	return 0
+	return l.now < l.flushDeadline && l.now < l.pacingDeadline
 }
 
 func (l *eventLoop) flushMessages() {

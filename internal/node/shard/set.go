@@ -107,7 +107,7 @@ func (set *Set) DeliverMessages(lane transport.Lane, messages []raft.Message) {
 	if lane == transport.LaneControl {
 		set.loop.wake() // This goroutine also reads the heartbeats.
 	} else {
-		set.loop.runOutsideCycle()
+		set.loop.runOrScheduleCycle()
 	}
 }
 

@@ -50,6 +50,8 @@ type shard struct {
 	durableSequence uint64
 	// batchReplicaCount is the number of replicas that wait for batch.
 	batchReplicaCount int
+	// isBatchAwaited means that batch has more than entries that came with raft.FlagDeferrable.
+	isBatchAwaited bool
 	// writtenEntryCount counts the entries that the running iteration has added to batch.
 	writtenEntryCount int
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
@@ -116,6 +118,7 @@ func (s *shard) processInputs(out *output) {
 
 // trackWrite notes that hosted has added a record to the open batch, and returns the batch's sequence number.
 func (s *shard) trackWrite(hosted *HostedReplica) uint64 {
+	s.isBatchAwaited = s.isBatchAwaited || !hosted.inputs.isDeferrable
 	if hosted.lastWriteSequence != s.batchSequence {
 		hosted.lastWriteSequence = s.batchSequence
 		s.batchReplicaCount++
@@ -140,6 +143,7 @@ func (s *shard) submitWrites() {
 	s.batch = wal.NewBatch()
 	s.batchSequence = sequence + 1
 	s.batchReplicaCount = 0
+	s.isBatchAwaited = false
 }
 
 // isWriting reports whether a submitted batch is not yet known to be durable.

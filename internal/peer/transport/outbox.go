@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -94,8 +95,10 @@ func (o *Outbox) FlushControl() {
 	}
 }
 
-// HasMessages reports whether a call of Flush or FlushDue is outstanding.
-func (o *Outbox) HasMessages() bool { return len(o.dirty) > 0 }
+// HasAwaitedMessages reports whether a message without raft.FlagDeferrable waits for Flush or FlushDue.
+func (o *Outbox) HasAwaitedMessages() bool {
+	return slices.ContainsFunc(o.dirty, func(frame *openFrame) bool { return frame.isAwaited && len(frame.buffer) > 0 })
+}
 
 // queueFrame stamps frame with a WAL position that covers every write for which its messages vouch.
 func (o *Outbox) queueFrame(frame *openFrame) {

@@ -24,7 +24,7 @@ func TestDeferrableFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 		message.Flags = flags
 		sentCount++
 		outbox.Send(&message)
-		return outbox.FlushDue(now)
+		return outbox.FlushDue(now, 0)
 	}
 	require.Equal(t, noDeadline, send(raft.MessageAppend, raft.FlagDeferrable, nil), "no round trip is known")
 
@@ -46,7 +46,7 @@ func TestDeferrableFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 
 	sender.findPeer(2).roundTrip.Store(int64(time.Second))
 	require.Equal(t, now+maxDeferral, send(raft.MessageAppend, raft.FlagDeferrable, nil))
-	require.Equal(t, noDeadline, outbox.FlushDue(now+maxDeferral))
+	require.Equal(t, noDeadline, outbox.FlushDue(now+maxDeferral, 0))
 	waitUntil(t, "every message arrives", func() bool { return len(receiver.listMessages()) == sentCount })
 }
 

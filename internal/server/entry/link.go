@@ -56,6 +56,8 @@ type link struct {
 	isReady, isPolling, needsProbe bool
 	batchPeriod, appendTime        time.Duration
 	silentTickCount                int
+	// isOpenLoop is that of the latest append.
+	isOpenLoop bool
 	// origins has the unanswered appends by request ID. Those from firstUnsentID on are in unsent.
 	origins               map[uint64]origin
 	firstUnsentID, nextID uint64
@@ -162,6 +164,7 @@ func (l *link) queueAppend(request *weirv1.StreamAppend, sendTime time.Duration,
 	l.origins[l.nextID] = source
 	l.nextID++
 	l.appendTime = source.arrivalTime
+	l.isOpenLoop = request.IsOpenLoop
 
 	sizeBytes := request.SizeVT()
 	fieldBytes := 1 + protowire.SizeBytes(sizeBytes)
@@ -224,7 +227,11 @@ func (l *link) sendRequests(stream weirv1.LogService_AppendStreamClient, connect
 		case <-l.wakeup:
 			f.mutex.Lock()
 			now := f.getTime()
-			delay := l.clock.RoundUp(max(now, nextSendTime), l.batchPeriod) - now
+			sendTime := max(now, nextSendTime)
+			if l.isOpenLoop {
+				sendTime = l.clock.RoundUp(sendTime, l.batchPeriod)
+			}
+			delay := sendTime - now
 			f.mutex.Unlock()
 			if delay > 0 {
 				timer.Sleep(delay)
@@ -270,7 +277,7 @@ func (l *link) handleResponse(response *weirv1.AppendStreamResponse) {
 	f := l.forwarder
 	f.mutex.Lock()
 	defer f.unlock()
-	l.clock.AddReading(response.NodeTimeMs, f.getTime())
+	l.clock.AddResponse(response, f.getTime())
 	l.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
 	l.silentTickCount = 0
 	wasReady := l.isReady

@@ -10,3 +10,9 @@ var alignmentOrigin = time.Now()
 func AfterAligned(interval time.Duration) <-chan time.Time {
 	return time.After(interval - time.Duration(uint64(time.Since(alignmentOrigin))%uint64(interval)))
 }
+
+// AlignToWallClock returns the latest time up to instant at which the wall clock was at a multiple of period. Machines
+// with synchronized clocks agree on those. Unlike Time.Truncate, it keeps the monotonic reading.
+func AlignToWallClock(instant time.Time, period time.Duration) time.Time {
+	return instant.Add(-time.Duration(uint64(instant.UnixNano()) % uint64(period)))
+}

@@ -1,0 +1,110 @@
+package shard
+
+// This file decides from the node's load whether it batches, and for how long. See journal/load-batching.md.
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// The ideal period is weirv1.MaxBatchPeriod at referenceRate entries per second on referenceCoreCount cores. The square
+	// root of the rate, divided by the cores, minimises the sum of a wait per entry and a cost per period whose price is
+	// the utilization.
+	referenceRate      = 6400
+	referenceCoreCount = 2
+	// From an ideal period of minOpenLoopPeriod on, a node batches if most of its appends are of open-loop publishers.
+	minOpenLoopPeriod = 3200 * time.Microsecond
+	// closedLoopDivisor shortens the ideal period for other publishers, whose rate may fall by as much as their latency rises.
+	closedLoopDivisor = 3
+	// A busy node, which batches whatever its publishers are, writes busyRatePerCore entries per second, or its appends
+	// wait for the CPU for busyQueueDelay. The loop runs before the clients, and would otherwise spend the time that they
+	// wait for on one iteration for each append.
+	busyRatePerCore = 4250
+	busyQueueDelay  = 3 * time.Millisecond
+	// A period has periodRoundTrips round trips if it can, so that a frame arrives before the next cycle.
+	periodRoundTrips = 4
+	// minBatchPeriod is the shortest period. Each is a power of two times that, so different ones still begin together.
+	minBatchPeriod = weirv1.MaxBatchPeriod / 4
+	// loadSampleInterval is the least time between two decisions.
+	loadSampleInterval = 100 * time.Millisecond
+)
+
+// loadMeter measures the load since sampleTime. The loop's owner has the fields that are not atomic.
+type loadMeter struct {
+	// period is a time.Duration, and 0 unless the node batches.
+	period                   atomic.Int64
+	isBusy, hasSpareCapacity atomic.Bool
+
+	// queueDelay is the highest admission.Origin.QueueDelay.
+	queueDelay atomic.Int64
+	// openLoopSurplus is the number of appends with IsOpenLoop, less that of the others.
+	openLoopSurplus atomic.Int64
+	// entryCount counts the written entries.
+	entryCount int
+	sampleTime time.Duration
+}
+
+// recordAppends may be called by any goroutine. Of concurrent calls, the one with the lower queue delay may win.
+func (m *loadMeter) recordAppends(requests []*Append) {
+	if delay := int64(requests[0].Origin.QueueDelay); delay > m.queueDelay.Load() {
+		m.queueDelay.Store(delay)
+	}
+	surplus := -len(requests)
+	for _, request := range requests {
+		if request.IsOpenLoop {
+			surplus += 2
+		}
+	}
+	m.openLoopSurplus.Add(int64(surplus))
+}
+
+// update decides anew, once per loadSampleInterval.
+func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Duration) {
+	if now-m.sampleTime < loadSampleInterval {
+		return
+	}
+	rate := float64(m.entryCount) / (now - m.sampleTime).Seconds()
+	m.entryCount = 0
+	m.sampleTime = now
+	queueDelay := time.Duration(m.queueDelay.Swap(0))
+	isOpenLoop := m.openLoopSurplus.Swap(0) > 0
+	isBusy := rate >= float64(busyRatePerCore*coreCount) || queueDelay >= busyQueueDelay
+	coreFactor := referenceCoreCount / float64(max(coreCount, referenceCoreCount))
+	idealPeriod := time.Duration(float64(weirv1.MaxBatchPeriod) * math.Sqrt(rate/referenceRate) * coreFactor)
+	leastPeriod := max(queueDelay, periodRoundTrips*roundTrip)
+	var period time.Duration
+	if isOpenLoop && (isBusy || idealPeriod >= minOpenLoopPeriod) {
+		period = roundPeriod(max(idealPeriod, leastPeriod, 2*minBatchPeriod))
+	} else if isBusy {
+		period = roundPeriod(max(idealPeriod/closedLoopDivisor, leastPeriod))
+	}
+	m.isBusy.Store(isBusy)
+	m.hasSpareCapacity.Store(!isBusy && idealPeriod < weirv1.MaxBatchPeriod)
+	m.period.Store(int64(period))
+}
+
+// roundPeriod returns the longest period up to limit, and at least minBatchPeriod.
+func roundPeriod(limit time.Duration) time.Duration {
+	period := weirv1.MaxBatchPeriod
+	for period > max(limit, minBatchPeriod) {
+		period /= 2
+	}
+	return period
+}
+
+func (m *loadMeter) getPeriod() time.Duration { return time.Duration(m.period.Load()) }
+
+func (m *loadMeter) isBatching() bool { return m.getPeriod() > 0 }
+
+// GetBatchPeriod returns the period at whose multiples publishers should send, or 0, and
+// weirv1.AppendStreamResponse.HasSpareCapacity. It does not block.
+func (set *Set) GetBatchPeriod() (period time.Duration, hasSpareCapacity bool) {
+	return set.loop.load.getPeriod(), set.loop.load.hasSpareCapacity.Load()
+}
+
+// IsBusy reports whether the load takes a large part of the node's CPU time. It does not block.
+func (set *Set) IsBusy() bool { return set.loop.load.isBusy.Load() }
