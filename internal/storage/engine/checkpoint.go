@@ -372,12 +372,19 @@ func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 }
 
 func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
+	mayNeedJoin := job.primary != nil && job.primary.MayNeedJoin()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	log := job.log
 	log.isCheckpointing = false
 	log.durableIndex = max(log.durableIndex, job.index)
 	log.syncedImportBytes = job.importedBytes
+	if job.checkpoint != nil {
+		log.durableEnd = job.end
+	}
+	if mayNeedJoin {
+		c.scheduleJoin(log)
+	}
 	c.scheduleCheckpoint(log)
 	c.logChanged.Broadcast()
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -108,10 +109,13 @@ func New(options Options) (*Engine, error) {
 	e.checkpointer = &checkpointer{logTable: table}
 	e.applier = &applier{logTable: table, checkpointer: e.checkpointer}
 	e.importer = &importer{logTable: table, applier: e.applier, checkpointer: e.checkpointer}
-	e.conditions = []*sync.Cond{&e.applyReady, &e.syncReady, &e.commitReady, &e.logChanged}
+	e.conditions = []*sync.Cond{&e.applyReady, &e.syncReady, &e.commitReady, &e.logChanged, &e.joinReady}
 	for _, condition := range e.conditions {
 		condition.L = &e.mutex
 	}
+	var joinContext context.Context
+	joinContext, table.cancelJoins = context.WithCancel(context.Background())
+	e.goroutines.Go(func() { e.runJoiner(joinContext) })
 	for range options.Workers {
 		e.goroutines.Go(e.runApplyWorker)
 	}

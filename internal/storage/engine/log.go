@@ -73,6 +73,10 @@ type appliedLog struct {
 	needsCheckpoint, hasPriority           bool
 	tasks                                  []task
 	durableIndex                           uint64
+	// durableEnd is the end of the last checkpoint that Open, a sync batch or an install has had.
+	durableEnd store.Position
+	// isInJoinQueue lasts until the end of the log's turn, and needsJoin asks for another.
+	isInJoinQueue, needsJoin bool
 	// committedFirstOffset comes from AnnounceTrim or AnnounceSourceTrim, or is 0.
 	committedFirstOffset uint64
 	// sourceTrimTerm is SourceTrim.Term if AnnounceSourceTrim was the last to set committedFirstOffset, and otherwise 0.
@@ -151,6 +155,7 @@ func (e *Engine) Open(
 		e.mutex.Lock()
 		log.isOpening = false
 		log.isOpen = err == nil
+		log.durableEnd = log.state.Extent.End
 		if err != nil && !log.isDeleted {
 			e.markDeleted(log)
 			delete(e.logs, id)

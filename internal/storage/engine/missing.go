@@ -138,7 +138,7 @@ func (p *Piece) Commit(ctx context.Context) error {
 		if err == nil {
 			err = log.primary.Fill(p.Piece)
 		}
-		if log.trimExpiredRange() {
+		if log.trimExpiredRange() || log.primary.MayNeedJoin() {
 			e.RequestCheckpoint(log.id)
 		}
 		log.maybeCompleteHistory()

@@ -7,10 +7,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -205,16 +206,32 @@ func TestTailKeepsAcknowledgedRecordsAndIsFilledFromItsEnd(t *testing.T) {
 	require.EqualValues(t, 1, n.completionCount.Load())
 	require.Equal(t, source.requireHistory(testLog, h), n.requireHistory(testLog, h))
 	n.requireKeys(source)
-	if !isLegacyRun {
-		// The segment in which the tail began has a second file.
-		require.Len(t, slices.DeleteFunc(listSegmentFiles(t, fs), func(name string) bool {
-			return slices.Contains(listSegmentFiles(t, source.options.FS), name)
-		}), 1)
-	}
+	n.requireEqualSegments(source, h)
 }
 
-func listSegmentFiles(t *testing.T, fs vfs.FS) []string {
-	return slices.DeleteFunc(listFiles(t, fs), func(name string) bool { return !strings.HasSuffix(name, ".seg") })
+// requireEqualSegments begins another segment, and checks that n then gets the same files of version 2 as source, apart from
+// that in which the log begins.
+func (n *testNode) requireEqualSegments(source *testNode, h *history) {
+	n.t.Helper()
+	h.addAppends(n.t, 100, 100)
+	listSegments := func(node *testNode) (segments []string) {
+		for _, name := range listFiles(n.t, node.options.FS) {
+			var log, generation, startByte, offset, timestamp, hash, salt uint64
+			_, err := fmt.Sscanf(name, "%x-%x-%x-%x-%x-%x-%x.seg", &log, &generation, &startByte, &offset, &timestamp, &hash, &salt)
+			if err == nil && salt&3 != 1 && offset > h.sequencer.FirstOffset()+100 {
+				segments = append(segments, fmt.Sprint(startByte, salt))
+			}
+		}
+		slices.Sort(segments)
+		return segments
+	}
+	for _, node := range []*testNode{source, n} {
+		node.applyUpTo(testLog, h, h.getLastIndex())
+		node.waitForTrim()
+	}
+	expected := listSegments(source)
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) { assert.Equal(t, expected, listSegments(n)) }, waitTimeout, time.Millisecond)
+	require.Equal(n.t, source.requireHistory(testLog, h), n.requireHistory(testLog, h))
 }
 
 func TestFramesOfAnotherHistoryNeverFillAMissingRange(t *testing.T) {
@@ -314,6 +331,18 @@ func (r *tailRun) fill() {
 	require.NoError(r.t, r.n.receiveChunks(r.source, piece, r.random.IntN(10)))
 }
 
+// join waits for the joins that are possible.
+func (r *tailRun) join() {
+	r.n.waitForTrim()
+	log, err := r.n.getLog(testLog)
+	require.NoError(r.t, err)
+	require.Eventually(r.t, func() bool {
+		r.n.Engine.mutex.Lock()
+		defer r.n.Engine.mutex.Unlock()
+		return !log.isInJoinQueue
+	}, waitTimeout, 100*time.Microsecond)
+}
+
 // listStoredOffsets returns the offsets that the replica can read.
 func (r *tailRun) listStoredOffsets() (offsets []uint64) {
 	status, err := r.n.Status(testLog)
@@ -346,6 +375,7 @@ func (r *tailRun) crashDuring(operation func()) {
 		return nil
 	})
 	operation()
+	r.join()
 	r.fs.SetHook(nil)
 	mutex.Lock()
 	if crashed == nil || r.random.IntN(5) == 0 {
@@ -389,7 +419,7 @@ func TestMissingRangesMatchTheSourceUnderRandomOperationsAndPowerLosses(t *testi
 				r.n.requireKeys(r.source)
 			}
 			r.n.fillHistory(r.source)
-			require.Equal(t, r.source.requireHistory(testLog, r.h), r.n.requireHistory(testLog, r.h))
+			r.n.requireEqualSegments(r.source, r.h)
 			require.Empty(t, r.n.directory.ListPieceLogs())
 		})
 	}

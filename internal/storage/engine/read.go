@@ -64,7 +64,7 @@ func (v *view) checkLocal(offset uint64) error {
 	return nil
 }
 
-// readView calls read with the log's current view. If read fails because a trim or a snapshot removed
+// readView calls read with the log's current view. If read fails because a trim, a join or a snapshot removed
 // files under it, it is called again with the new view.
 func (e *Engine) readView(id ids.LogID, read func(*view) error) error {
 	log, err := e.getLog(id)
@@ -73,8 +73,10 @@ func (e *Engine) readView(id ids.LogID, read func(*view) error) error {
 	}
 	for {
 		v := log.view.Load()
+		joinCount := v.store.JoinCount()
 		err := read(v)
-		if latest := log.view.Load(); err == nil || (latest.store == v.store && latest.extent.Start == v.extent.Start) {
+		latest := log.view.Load()
+		if err == nil || (latest.store == v.store && latest.extent.Start == v.extent.Start && v.store.JoinCount() == joinCount) {
 			return translateError(err)
 		}
 	}

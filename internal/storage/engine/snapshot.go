@@ -317,7 +317,7 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 	log.publishView(target, &state)
 	checkpoint.Tail, checkpoint.LacksHistory = tail, len(log.view.Load().listMissingRanges()) > 0
 	log.listener.OnSnapshotReady(log.id, checkpoint, sequencer.KeySuffix{FirstOffset: firstKeyOffset, Keys: keys})
-	if err := im.waitForInstallResult(log, state.Index); err != nil {
+	if err := im.waitForInstallResult(log, state.Index, state.Extent.End); err != nil {
 		log.view.Store(previous)
 		return err
 	}
@@ -353,7 +353,7 @@ func (l *appliedLog) findCoveringStore(state *apply.State) (*store.Store, error)
 		ErrIncompleteSnapshot, state.Sequencer.FirstOffset(), state.Extent.End, l.getImportStore().Extent())
 }
 
-func (im *importer) waitForInstallResult(log *appliedLog, index uint64) error {
+func (im *importer) waitForInstallResult(log *appliedLog, index uint64, end store.Position) error {
 	im.mutex.Lock()
 	defer im.mutex.Unlock()
 	if err := im.waitUntil(context.Background(), log, func() bool { return log.installResult != nil }); err != nil {
@@ -364,7 +364,7 @@ func (im *importer) waitForInstallResult(log *appliedLog, index uint64) error {
 	if !accepted {
 		return fmt.Errorf("%w: the replica refused index %d", ErrStaleSnapshot, index)
 	}
-	log.durableIndex = index
+	log.durableIndex, log.durableEnd = index, end
 	return nil
 }
 

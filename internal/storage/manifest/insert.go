@@ -3,7 +3,10 @@ package manifest
 // The segments of a missing range arrive newest first, so each is inserted directly after the entry of that range. Free
 // slots before that entry make an insertion cost one write.
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // freeRun is a run of unused slots before the entry at index. In the file, they hold the zero Entry.
 type freeRun struct{ index, slotCount int }
@@ -19,12 +22,13 @@ func (m *Manifest) getSlot(index int) int {
 	return slot
 }
 
-// addFreeSlots adds slotCount, which may be negative, to the run before index. No run may follow a new one.
+// addFreeSlots adds slotCount, which may be negative, to the run before index.
 func (m *Manifest) addFreeSlots(index, slotCount int) {
 	if runIndex := m.findFreeRun(index); runIndex >= 0 {
 		m.freeRuns[runIndex].slotCount += slotCount
 	} else {
 		m.freeRuns = append(m.freeRuns, freeRun{index, slotCount})
+		slices.SortFunc(m.freeRuns, func(a, b freeRun) int { return a.index - b.index })
 	}
 	m.freeRuns = slices.DeleteFunc(m.freeRuns, func(run freeRun) bool { return run.slotCount == 0 })
 }
@@ -64,6 +68,39 @@ func (m *Manifest) ReplaceEnd(index int, entry Entry) error {
 	m.count++
 	return nil
 }
+
+// Merge makes entry replace the consecutive ones that have its start and its end. A failed write gives ErrInvalid.
+func (m *Manifest) Merge(entry Entry) error {
+	low, err := m.Search(func(other Entry) bool { return other.Start.Byte >= entry.Start.Byte })
+	if err != nil {
+		return err
+	}
+	last, err := m.Search(func(other Entry) bool { return other.End.Byte >= entry.End.Byte })
+	if err != nil {
+		return err
+	}
+	// The entry takes the first slot, so that any part of the writes leaves a list that Open can continue or end.
+	freedCount := m.getSlot(last) - m.getSlot(low)
+	for index := low; index <= last; index++ {
+		if err := m.writeSlots(m.getSlot(index), []Entry{entry}); err != nil {
+			return errors.Join(ErrInvalid, err)
+		}
+		entry = Entry{}
+	}
+	m.freeRuns = slices.DeleteFunc(m.freeRuns, func(run freeRun) bool { return low < run.index && run.index <= last })
+	for runIndex, run := range m.freeRuns {
+		if run.index > last {
+			m.freeRuns[runIndex].index -= last - low
+		}
+	}
+	m.count -= last - low
+	m.addFreeSlots(low+1, freedCount)
+	m.dropFreeRuns(m.count)
+	return nil
+}
+
+// ShrinkFile removes the slots after the last entry, which Open could take for a continuation of the list.
+func (m *Manifest) ShrinkFile() error { return m.file.Shrink(uint64(m.getSlot(m.count)) * EntrySize) }
 
 // createFreeRun copies the entries from index on beyond the last one. It frees at least as many slots as it copies.
 func (m *Manifest) createFreeRun(index int) error {

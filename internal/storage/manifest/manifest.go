@@ -205,7 +205,7 @@ func (m *Manifest) RemoveFirst(count int) {
 		return
 	}
 	m.firstSlot, m.freeRuns = slotsPerPage, nil
-	_ = m.file.Shrink(uint64(m.firstSlot+m.count) * EntrySize)
+	_ = m.ShrinkFile()
 }
 
 // ReadFirstOffset returns the last argument of WriteFirstOffset, unless the header is missing or invalid.

@@ -156,6 +156,10 @@ func TestManifestMatchesAListWhileRangesAreFilledFromTheirEnds(t *testing.T) {
 			case random.IntN(100) == 0:
 				m.RemoveFirst(index / 2)
 				expected = expected[index/2:]
+			case random.IntN(20) == 0 && index+3 <= len(expected) && !slices.ContainsFunc(expected[index:index+3], isRange):
+				expected[index].End = expected[index+2].End
+				require.NoError(t, m.Merge(expected[index]))
+				expected = slices.Delete(expected, index+1, index+3)
 			case slices.ContainsFunc(expected[index:], isRange):
 				index += slices.IndexFunc(expected[index:], isRange)
 				number := int(expected[index].End.Byte / 100)

@@ -97,6 +97,7 @@ func (s *Store) openManifest(names []segmentName, extent Extent) (remaining []se
 		if count == 1 {
 			first = getEntryExtent(entry)
 		}
+		s.noteContinuation(getEntryName(entry))
 		if salt(entry.Salt) == missingSalt {
 			s.missing = append(s.missing, getEntryExtent(entry))
 		}

@@ -268,9 +268,12 @@ func (s *Store) publishFetched(entry manifest.Entry) error {
 	s.missing[missingIndex].End = fetched.Start
 	s.missing = slices.DeleteFunc(s.missing, func(missing Extent) bool { return missing.Start == missing.End })
 	var replaced *segment
-	if !isRetired {
+	if isRetired {
+		s.noteContinuation(getEntryName(entry))
+	} else {
 		replaced = s.insertFetched(entry)
-	} else if s.retired.first.End == fetched.End && missingStart != fetched.Start {
+	}
+	if s.retired.first.End == fetched.End && missingStart != fetched.Start {
 		s.retired.first.End = fetched.Start
 	}
 	s.mutex.Unlock()

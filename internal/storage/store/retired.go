@@ -160,6 +160,7 @@ func (s *Store) retireSegments() {
 	}
 	for _, v := range views {
 		v.releaseHandles()
+		s.noteContinuation(v.segmentName)
 		if v.isDamaged || s.needsSeal(v.segment) {
 			s.pinSegment(v.segment)
 		}
@@ -257,6 +258,7 @@ func (s *Store) dropRetired(streamByte uint64) (names []segmentName, err error) 
 		}
 		s.mutex.Lock()
 		s.retired.first = first
+		maps.DeleteFunc(s.retiredContinuations, func(start Position, _ struct{}) bool { return start.Byte <= streamByte })
 		maps.DeleteFunc(s.retired.pinned, func(_ uint64, pinned *segment) bool { return pinned.end.Byte <= streamByte })
 		s.mutex.Unlock()
 		m.RemoveFirst(len(names))

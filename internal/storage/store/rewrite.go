@@ -85,7 +85,12 @@ func (s *Store) closeSegment(position Position, mustClose func(view) bool) (view
 
 // rewriteSegment verifies the frames from name.start to the end of v, and durably moves them to the segment called name.
 func (s *Store) rewriteSegment(ctx context.Context, class iosched.Class, v view, name segmentName) error {
-	return s.replaceFile(v, name, func(copied *file) error { return v.copyFrames(ctx, class, name, copied) })
+	return s.replaceFile(v, name, func(copied *file) error {
+		if err := v.copyFrames(ctx, class, name.start, name, copied, nil); err != nil {
+			return err
+		}
+		return copied.sync()
+	})
 }
 
 // replaceFile makes the file that fill writes and syncs the segment called name, in place of the end of v.
@@ -103,12 +108,15 @@ func (s *Store) replaceFile(v view, name segmentName, fill func(*file) error) er
 	return nil
 }
 
-func (v view) copyFrames(ctx context.Context, class iosched.Class, name segmentName, destination *file) error {
-	buffer := make([]byte, min(bulkReadBytes, v.end.Byte-name.start.Byte+alignmentBytes))
-	from := name.start
+// copyFrames writes the frames from position from to the end of v to destination, the file of the segment called name. visit may
+// be nil.
+func (v view) copyFrames(
+	ctx context.Context, class iosched.Class, from Position, name segmentName, destination *file, visit frameVisitor,
+) error {
+	buffer := make([]byte, min(bulkReadBytes, v.end.Byte-from.Byte+alignmentBytes))
 	for from.Byte < v.end.Byte {
 		err := v.store.directory.options.Scheduler.Run(ctx, class, int64(2*len(buffer)), func() error {
-			frames, end, _, err := v.readFramesInBulk(from, v.end.Byte, buffer, nil)
+			frames, end, _, err := v.readFramesInBulk(from, v.end.Byte, buffer, visit)
 			if err == nil {
 				name.salt.toggleMasks(frames, from.Byte)
 				err = destination.writeAt(frames, from.Byte-name.start.Byte)
@@ -127,7 +135,7 @@ func (v view) copyFrames(ctx context.Context, class iosched.Class, name segmentN
 	if from != v.end {
 		return fmt.Errorf("%s: %w: frames end at %+v, expected %+v", v.data.path, ErrDiverged, from, v.end)
 	}
-	return destination.sync()
+	return nil
 }
 
 // installCopy makes the file at path the segment called name, unless v has changed.

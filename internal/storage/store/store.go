@@ -70,6 +70,9 @@ type Store struct {
 	retired  retiredRange
 	// missing holds the extents of the missing ranges, retired or not, in stream order.
 	missing []Extent
+	// retiredContinuations has the starts of the retired segments that begin without a header. See join.go.
+	retiredContinuations map[Position]struct{}
+	joinCount            atomic.Uint64
 	// firstOffset is that of the last durable trim, and recordedFirstOffset that in the manifest.
 	firstOffset, recordedFirstOffset uint64
 	// marks holds seek positions among the frames that the active segment has gained since Open: the start of each

@@ -184,9 +184,13 @@ type sealedSegment struct {
 	frames   []byte
 }
 
-// readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its file is local.
+// readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its file is local. It also
+// omits the last segment, which keeps the two files that a tail has caused until the next one begins.
 func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSegment, err error) {
 	files := slices.DeleteFunc(listSegmentFiles(node.Disk), func(file storeFile) bool { return file.log != log })
+	for len(files) > 0 && files[len(files)-1].salt&originBits == originBits {
+		files = files[:len(files)-1]
+	}
 	for index := 0; index+1 < len(files); index++ {
 		file := files[index]
 		if origin := file.salt & originBits; origin <= originConversion || (index == 0 && origin == originBits) {
