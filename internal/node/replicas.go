@@ -27,12 +27,16 @@ type ReplicaSpec struct {
 	Settings      catalog.ReplicaSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
+	// AllowsTail and DefersHistory are the fields of replica.HistoryPolicy.
+	AllowsTail, DefersHistory bool
 	// RecoveryPoints lists the forced recoveries of the log, oldest first.
 	RecoveryPoints []ids.RecoveryPoint
 }
 
-func (n *Node) convertSettings(settings catalog.ReplicaSettings) replica.Settings {
+func (n *Node) convertSettings(spec *ReplicaSpec) replica.Settings {
+	settings := &spec.Settings
 	return replica.Settings{
+		History: replica.HistoryPolicy{AllowsTail: spec.AllowsTail, IsDeferred: spec.DefersHistory},
 		Retention: sequencer.Retention{
 			MaxBytes: settings.RetentionBytes,
 			MaxAge:   settings.RetentionAge,
@@ -63,7 +67,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			}
 		}
 		if hosted := n.FindReplica(spec.Log); hosted != nil {
-			hosted.Update(spec.OtherReplicas, spec.RecoveryPoints, n.convertSettings(spec.Settings))
+			hosted.Update(spec.OtherReplicas, spec.RecoveryPoints, n.convertSettings(&spec))
 			continue
 		}
 		n.startReplica(spec, started)
@@ -128,7 +132,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 
 func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	config := replica.Config{
-		Log: spec.Log, ID: spec.Replica, Settings: n.convertSettings(spec.Settings),
+		Log: spec.Log, ID: spec.Replica, Settings: n.convertSettings(&spec),
 		Pool: n.pool, Seed: n.replicaSeeds.Uint64(),
 		Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -29,12 +30,15 @@ const (
 // reconcileLeaders steers each log that this node leads towards its voters in the catalog, and reports it.
 // Only the controller calls it, with the newest version, so that a node with an outdated catalog cannot
 // turn a log back to an earlier configuration.
-func (s *session) reconcileLeaders(ctx context.Context, position catalog.Position) *clusterv1.ReconcileLeadersResponse {
+func (s *session) reconcileLeaders(
+	ctx context.Context, position catalog.Position, baseReportID uint64,
+) *clusterv1.ReconcileLeadersResponse {
 	local := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
 		MaxClusterVersion: uint32(s.config.GetVersionLimit()),
 		Healthy: !s.stopping.Load() && !local.Overloaded && replica.CanTakeOverInTime(local.FsyncDelay) &&
 			local.Cause == health.CauseNone && local.DiskFreeBytes >= LowDiskBytes,
+		DiskRoomBytes: new(computeDiskRoom(&local)),
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
@@ -69,13 +73,18 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 		if !log.Moving {
 			continue
 		}
+		// A call from before this leader's election could bring back a replica that its predecessor has released.
+		if !s.lastReport.HasReportedTerm(baseReportID, log.ID, status.Term) {
+			report.SettledVoters = nil
+			continue
+		}
 		// A leader that is about to be removed hands over first, which saves the log an election.
 		successor := findSuccessorIndex(log, &status, report)
 		if !slices.Contains(log.Voters, status.ID) && successor >= 0 {
 			err = s.node.TransferLeadership(log.ID, log.Voters[successor].Node())
 		} else if !isReducingToOneVoter(log, status.Configuration) ||
 			(log.Voters[0] == status.ID && s.verifications.checkLog(log)) {
-			err = s.node.ChangeConfiguration(log.ID, replica.Target{Voters: log.Voters})
+			err = s.node.ChangeConfiguration(log.ID, replica.Target{Voters: log.Voters, KeepsHolders: log.HasLoan()})
 		}
 		if len(report.SettledVoters) > 0 && status.Configuration.Equal(raft.Configuration{Voters: log.Voters}) {
 			confirmations.Go(func() { s.confirmSettledVoters(ctx, log, report) })
@@ -93,7 +102,7 @@ func findSuccessorIndex(log *catalog.Log, status *node.ReplicaStatus, report *cl
 	return slices.IndexFunc(log.Voters, func(voter ids.ReplicaID) bool {
 		return slices.Contains(report.CurrentVoters, uint64(voter)) &&
 			slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
-				return follower.ID == voter && !follower.IsDiskFull &&
+				return follower.ID == voter && !follower.IsDiskFull && follower.HasHistory &&
 					(follower.IsNodeHealthy || isReducingToOneVoter(log, status.Configuration))
 			})
 	})
@@ -123,7 +132,10 @@ func (s *session) listPeerSuspicions() map[uint32]int64 {
 func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 	report := &clusterv1.LeaderReport{
 		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,
-		CurrentVoters: []uint64{uint64(status.ID)}, TransferSlow: status.IsTransferSlow,
+		CurrentVoters: []uint64{uint64(status.ID)}, TransferSlow: status.IsTransferSlow, StoredBytes: status.StoredBytes,
+	}
+	if status.LacksHistory {
+		report.ReplicasWithoutHistory = []uint64{uint64(status.ID)}
 	}
 	configuration := status.Configuration
 	if !configuration.IsJoint() && len(configuration.Learners) == 0 &&
@@ -138,6 +150,12 @@ func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 				report.PauseCounts = map[uint64]uint32{}
 			}
 			report.PauseCounts[uint64(follower.ID)] = follower.PauseCount
+		}
+		if !follower.HasHistory {
+			report.ReplicasWithoutHistory = append(report.ReplicasWithoutHistory, uint64(follower.ID))
+		}
+		if !follower.CanAcknowledge(weirv1.DefaultAppendTimeout) {
+			report.UnusableReplicas = append(report.UnusableReplicas, uint64(follower.ID))
 		}
 		switch {
 		case !configuration.IsVoter(follower.ID):

@@ -87,7 +87,7 @@ func (v *service) Identify(context.Context, *clusterv1.IdentifyRequest) (*cluste
 	return &clusterv1.IdentifyResponse{
 		ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), SuspectsNewReplicas: v.cluster.suspectsNewReplicas.Load(),
-		Address: v.cluster.config.Address,
+		Address: v.cluster.config.Address, LacksDiskRoom: v.cluster.lacksDiskRoom(),
 	}, nil
 }
 
@@ -254,7 +254,7 @@ func (v *service) ReconcileLeaders(
 	if request.Recipient.GetCatalogHistoryId() != historyID {
 		return &clusterv1.ReconcileLeadersResponse{CatalogHistoryId: historyID, MaxClusterVersion: uint32(ids.MaxClusterVersion)}, nil
 	}
-	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version})
+	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version}, request.BaseReportId)
 	response.CatalogHistoryId = historyID
 	if request.BaseReportId == 0 {
 		response.PeerSuspicionNanos = s.listPeerSuspicions()

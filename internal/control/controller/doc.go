@@ -8,6 +8,6 @@
 // Reports and catalog versions arrive as differences, and a round examines only the logs that are awake; see
 // dormant.go. Balancing also takes a bounded sample of the others.
 //
-// A move adds its new replicas as learners and removes the old ones only after the log has committed the
-// new configuration, so no move lowers a log's fault tolerance. A log with no leader is never changed.
+// A move adds its new replicas as learners and removes the old ones only after the log has released them, which needs
+// the history on every voter. A loan is a move that is expected to be undone. A log with no leader is never changed.
 package controller

@@ -18,8 +18,8 @@ const sampledLogCount = 2048
 
 // dormantLog has what the catalog lacks to restore a logHistory and its report.
 type dormantLog struct {
-	leader                            ids.NodeID
-	term, commitIndex, committedBytes uint64
+	leader                                         ids.NodeID
+	term, commitIndex, committedBytes, storedBytes uint64
 	// disturbances is nil if the log has had none.
 	disturbances *disturbances
 }
@@ -47,7 +47,7 @@ func (c *Controller) wakeLog(id ids.LogID) *logHistory {
 	}
 	log.report = &clusterv1.LeaderReport{
 		LogId: uint64(id), Term: dormant.term, CommitIndex: dormant.commitIndex, CommittedBytes: dormant.committedBytes,
-		SettledVoters: voters, CurrentVoters: voters, PauseCounts: log.pauseCounts,
+		SettledVoters: voters, CurrentVoters: voters, PauseCounts: log.pauseCounts, StoredBytes: dormant.storedBytes,
 	}
 	log.setClaim(leader, log.report)
 	log.leader = dormant.leader
@@ -85,6 +85,7 @@ func (c *Controller) maybeMakeDormant(log *logHistory) {
 	}
 	dormant := dormantLog{
 		leader: log.leader, term: log.term, commitIndex: log.report.CommitIndex, committedBytes: log.report.CommittedBytes,
+		storedBytes: log.report.StoredBytes,
 	}
 	if log.hasDisturbance() {
 		dormant.disturbances = new(log.disturbances)
@@ -101,7 +102,8 @@ func (c *Controller) canBeDormant(log *logHistory) bool {
 		return false
 	}
 	hasProblem := log.damagedNode != 0 || len(log.claims) > 1 ||
-		len(log.rollbackNodes)+len(log.pauses)+len(report.PausedReplicas)+len(report.Learners) > 0
+		len(log.rollbackNodes)+len(log.pauses)+len(report.PausedReplicas)+len(report.Learners) > 0 ||
+		len(report.UnusableReplicas)+len(report.ReplicasWithoutHistory) > 0
 	isSettled := !log.Moving && len(log.Voters) == log.ReplicaCount && log.ReplicaOn(log.leader) != 0 &&
 		hasSameMembers(report.SettledVoters, log.Voters) && hasSameMembers(report.CurrentVoters, log.Voters)
 	isUnavailable := func(voter ids.ReplicaID) bool { return !c.getNode(voter.Node()).mayHaveDormantLogs() }

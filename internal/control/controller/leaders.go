@@ -67,7 +67,7 @@ func (r *round) planLeaders() {
 		case log.report == nil || leader.transferCount >= maxDrainTransfersPerNode:
 		case len(log.rollbackNodes) > 0:
 			r.planUnanimousElection(log)
-		case !log.Moving && !leader.isAvailable:
+		case !log.isChangingVoters() && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
 		case r.isLeaderInOtherZone(log) && r.canBalanceLeader(log):
 			if r.transferLeader(log, func(node *nodeHistory) bool { return node.isStable && log.Settings.PrefersLeaderOn(node.Node) }) {
@@ -111,7 +111,7 @@ func (r *round) planUnanimousElection(log *logHistory) {
 
 // transferLeader plans a transfer to the best acceptable follower, and reports whether there is one.
 func (r *round) transferLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) bool {
-	to := r.chooseSteadyFollower(log, isAcceptable)
+	to := r.chooseSteadyFollower(log, func(node *nodeHistory) bool { return isAcceptable(node) && log.hasHistory(log.ReplicaOn(node.ID)) })
 	if to != nil {
 		r.moveLeader(log, to)
 	}
@@ -191,7 +191,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 // canBalanceLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
 func (r *round) canBalanceLeader(log *logHistory) bool {
 	return log.report != nil && len(log.rollbackNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
-		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog && !log.report.TransferSlow
+		r.getNode(log.leader).isAvailable && !log.isChangingVoters() && log.ID != ids.CatalogLog && !log.report.TransferSlow
 }
 
 func (r *round) hasLeaderImbalance(medianLoad, margin float64) bool {
@@ -251,7 +251,8 @@ func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
 	isInLeaderZone := log.Settings.PrefersLeaderOn(leader.Node)
 	for _, voter := range log.report.CurrentVoters {
 		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount &&
-			!r.mayPauseAgain(log, ids.ReplicaID(voter)) && (!isInLeaderZone || log.Settings.PrefersLeaderOn(node.Node)) {
+			log.hasHistory(ids.ReplicaID(voter)) && !r.mayPauseAgain(log, ids.ReplicaID(voter)) &&
+			(!isInLeaderZone || log.Settings.PrefersLeaderOn(node.Node)) {
 			candidate.options[count] = node
 			count++
 		}

@@ -93,6 +93,18 @@ func (l *logHistory) isCurrent(voter ids.ReplicaID) bool {
 	return slices.Contains(l.report.CurrentVoters, uint64(voter))
 }
 
+// hasHistory reports whether the leader knows that replica has every record. It is true before replica is a member.
+func (l *logHistory) hasHistory(replica ids.ReplicaID) bool {
+	return !slices.Contains(l.report.ReplicasWithoutHistory, uint64(replica))
+}
+
+// hasHistoryWithout reports whether every voter that is caught up, other than replica, has every record.
+func (l *logHistory) hasHistoryWithout(replica ids.ReplicaID) bool {
+	return !slices.ContainsFunc(l.report.CurrentVoters, func(voter uint64) bool {
+		return ids.ReplicaID(voter) != replica && !l.hasHistory(ids.ReplicaID(voter))
+	})
+}
+
 // isReplaceable reports whether voter may be replaced for its pauses. During a move that holds only for a learner,
 // without which the move cannot end.
 func (l *logHistory) isReplaceable(voter ids.ReplicaID) bool {

@@ -21,6 +21,8 @@ type modelLog struct {
 	leader           ids.NodeID
 	commitIndex      float64
 	appendsPerSecond float64
+	// missingRounds has the rounds of fetching that each replica with only a tail needs.
+	missingRounds map[ids.ReplicaID]int
 }
 
 // model is a cluster with one controller round per second.
@@ -33,6 +35,11 @@ type model struct {
 	baselines  map[ids.NodeID]*ReportBaseline
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
+	// fetchRounds is the time in which a new replica fetches a log's history, of storedBytes.
+	fetchRounds int
+	storedBytes uint64
+	// diskRoomBytes has the nodes that report it.
+	diskRoomBytes map[ids.NodeID]*uint64
 	// isTransferSlow is reported for every log.
 	isTransferSlow bool
 	// unreachable nodes replicate, but do not answer the controller.
@@ -45,9 +52,9 @@ type model struct {
 	// keepsLeaders makes slow nodes keep their leaders, as they do while no follower is clearly healthier.
 	keepsLeaders bool
 	// The counters cover the last call of run. A move copies one or more replicas.
-	moveCount, copyCount, transferCount int
-	roundDurations                      []time.Duration
-	lastPlan                            Plan
+	moveCount, copyCount, transferCount, fetchedRoundCount int
+	roundDurations                                         []time.Duration
+	lastPlan                                               Plan
 }
 
 func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
@@ -68,7 +75,7 @@ func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 	}
 	m.state = m.state.Apply(&delta)
 	for _, log := range m.state.AllLogs() {
-		m.logs[log.ID] = &modelLog{voters: log.Voters, leader: log.Voters[0].Node()}
+		m.logs[log.ID] = &modelLog{voters: log.Voters, leader: log.Voters[0].Node(), missingRounds: map[ids.ReplicaID]int{}}
 	}
 	m.run(20 * time.Second)
 	return m
@@ -97,6 +104,7 @@ func (m *model) setNodeState(id ids.NodeID, state catalog.NodeState) {
 func (m *model) run(duration time.Duration) {
 	m.moveCount = 0
 	m.copyCount = 0
+	m.fetchedRoundCount = 0
 	m.transferCount = 0
 	m.roundDurations = nil
 	for end := m.now + duration; m.now < end; m.now += time.Second {
@@ -104,7 +112,7 @@ func (m *model) run(duration time.Duration) {
 		for _, id := range m.state.NodeIDs() {
 			if !m.down[id] && !m.unreachable[id] {
 				reports[id] = &clusterv1.ReconcileLeadersResponse{
-					Healthy: !m.slow[id] || m.hidesSlowness, HasArchives: id == m.nodeWithArchives,
+					Healthy: !m.slow[id] || m.hidesSlowness, HasArchives: id == m.nodeWithArchives, DiskRoomBytes: m.diskRoomBytes[id],
 				}
 			}
 		}
@@ -131,6 +139,17 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 		return
 	}
 	isWaiting := slices.ContainsFunc(entry.Voters, func(voter ids.ReplicaID) bool { return isDown(voter) && !slices.Contains(log.voters, voter) })
+	var lacking []uint64
+	for replica := range entry.Replicas() {
+		if log.missingRounds[replica] > 0 && !isDown(replica) && !entry.IsHistoryDeferred(replica) {
+			log.missingRounds[replica]--
+			m.fetchedRoundCount++
+		}
+		if log.missingRounds[replica] > 0 && slices.Contains(entry.Voters, replica) {
+			lacking = append(lacking, uint64(replica))
+		}
+	}
+	isWaiting = isWaiting || 2*len(lacking) > len(entry.Voters)
 	if entry.Moving && !isWaiting {
 		log.voters = entry.Voters
 	}
@@ -141,9 +160,13 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 	log.commitIndex += log.appendsPerSecond
 	report := &clusterv1.LeaderReport{
 		LogId: uint64(entry.ID), CommitIndex: uint64(log.commitIndex), TransferSlow: m.isTransferSlow,
+		ReplicasWithoutHistory: lacking, StoredBytes: m.storedBytes,
 	}
 	for _, voter := range log.voters {
-		if !isWaiting {
+		if isDown(voter) || m.hung[voter.Node()] || m.paused[voter.Node()] {
+			report.UnusableReplicas = append(report.UnusableReplicas, uint64(voter))
+		}
+		if !isWaiting && len(lacking) == 0 && !entry.HasLoan() {
 			report.SettledVoters = append(report.SettledVoters, uint64(voter))
 		}
 		if count := m.pauseCounts[voter.Node()]; count > 0 {
@@ -169,6 +192,11 @@ func (m *model) executePlan(plan Plan) {
 		if log.Moving {
 			m.moveCount++
 			m.copyCount += int(log.NextGeneration - m.state.Log(log.ID).NextGeneration)
+		}
+		for _, voter := range log.Voters {
+			if voter.Generation() >= m.state.Log(log.ID).NextGeneration {
+				m.logs[log.ID].missingRounds[voter] = m.fetchRounds
+			}
 		}
 		for _, voter := range m.logs[log.ID].voters {
 			require.Equal(m.t, voter, log.ReplicaOn(voter.Node()), "log=%s lost a replica that still votes", log.Name)

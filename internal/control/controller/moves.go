@@ -26,11 +26,14 @@ type replicaPlanner struct {
 	drainedNodes []ids.NodeID
 	// activeMoveCount omits the moves that wait for an unavailable voter, which would block all balancing.
 	activeMoveCount int
+	// isMassLoss is the result of hasMassLoss.
+	isMassLoss bool
 }
 
 func (r *round) planReplicas() {
-	p := &replicaPlanner{round: r}
+	p := &replicaPlanner{round: r, isMassLoss: r.hasMassLoss()}
 	for _, node := range r.nodes {
+		node.replicaRoom = node.ComputeReplicaLimit() - len(r.state.LogsOn(node.ID))
 		if node.isAvailable && !node.isHealthy {
 			p.unhealthyNodes = append(p.unhealthyNodes, node.ID)
 		}
@@ -41,10 +44,10 @@ func (r *round) planReplicas() {
 	repairing := false
 	for _, log := range r.logs {
 		if log.report != nil && log.Moving {
-			r.plan.Moving = true
+			r.plan.Moving = r.plan.Moving || log.isChangingVoters()
 			p.countMove(log.Log, log)
-			// A search for balance would slow down the rounds that finish a repair.
-			repairing = repairing || (hasSameMembers(log.report.SettledVoters, log.Voters) &&
+			// A search for balance would slow down the rounds that finish a repair, and move history because of a loan.
+			repairing = repairing || log.HasLoan() || (hasSameMembers(log.report.SettledVoters, log.Voters) &&
 				slices.ContainsFunc(log.Retiring, func(replica ids.ReplicaID) bool { return r.getNode(replica.Node()).isLost }))
 		}
 	}
@@ -74,21 +77,22 @@ func (p *replicaPlanner) countMove(moved *catalog.Log, log *logHistory) {
 		if !log.isCurrent(voter) {
 			p.getNode(voter.Node()).incomingCount++
 		}
+		isNew := log.ReplicaOn(voter.Node()) != voter
+		if isNew {
+			p.getNode(voter.Node()).replicaRoom--
+		}
+		// The first count of a move reserves room for the replicas that it has, and a later one for those that it adds.
+		if isNew || (moved == log.Log && !log.hasHistory(voter)) {
+			p.getNode(voter.Node()).diskRoomBytes -= int64(log.report.StoredBytes)
+		}
 	}
 	for _, retiring := range moved.Retiring {
 		p.getNode(retiring.Node()).outgoingCount++
 	}
 }
 
-// startMove adds the move to the plan, unless a destination already has limit incoming moves.
+// startMove is putMove for a move to target.
 func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit int) bool {
-	if slices.ContainsFunc(target, func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 && p.getNode(id).incomingCount >= limit }) {
-		return false
-	}
-	if p.placer != nil {
-		p.placer.RemoveLog(log.VoterNodes(), log.load.getSustained())
-		p.placer.AddLog(target, log.load.getSustained())
-	}
 	moved := log.StartMove(target)
 	if log.ID == ids.CatalogLog {
 		moved.ReplicaCount = len(target)
@@ -96,10 +100,44 @@ func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit i
 			moved.ShrinkTerm = log.report.GetTerm()
 		}
 	}
+	return p.putMove(log, moved, limit)
+}
+
+// putMove adds the log's new entry to the plan, unless a destination already has limit incoming moves.
+func (p *replicaPlanner) putMove(log *logHistory, moved catalog.Log, limit int) bool {
+	target := moved.VoterNodes()
+	if slices.ContainsFunc(target, func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 && p.getNode(id).incomingCount >= limit }) {
+		return false
+	}
+	if p.placer != nil {
+		p.placer.RemoveLog(log.VoterNodes(), log.load.getSustained())
+		p.placer.AddLog(target, log.load.getSustained())
+	}
 	p.countMove(&moved, log)
 	p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, moved)
 	p.plan.Moving = true
 	return true
+}
+
+// listNodesWithoutRoom returns the nodes whose disks cannot take a replica of log.
+func (p *replicaPlanner) listNodesWithoutRoom(log *logHistory) (nodes []ids.NodeID) {
+	for _, node := range p.nodes {
+		if !node.hasRoomFor(log) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// hasRoomFor is true for a node that has a replica of log already.
+func (n *nodeHistory) hasRoomFor(log *logHistory) bool {
+	return n.diskRoomBytes > int64(log.report.StoredBytes) || log.ReplicaOn(n.ID) != 0
+}
+
+func (p *replicaPlanner) buildRepairPlacer() {
+	if p.placer == nil {
+		p.buildPlacer(repairLimitPercent, func(node *nodeHistory) bool { return node.isAvailable })
+	}
 }
 
 // repairLimitPercent lets a repair exceed a node's replica limit, because lost redundancy is the greater risk.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -52,6 +53,9 @@ type nodeHistory struct {
 	// The remaining fields belong to the planners of one round.
 	incomingCount, outgoingCount, transferCount int
 	leaderLoad                                  float64
+	// diskRoomBytes and replicaRoom are what the node can take beyond the planned moves. They can be negative.
+	diskRoomBytes int64
+	replicaRoom   int
 }
 
 func (n *nodeHistory) isUnreachable() bool { return n.wasCalled && !n.isReachable }
@@ -145,6 +149,10 @@ func (r *round) recordNodes(reports Reports) {
 		if report != nil && (report.HasArchives || !report.ArchivesOutdated) {
 			node.hasNoArchives = !report.HasArchives
 			node.archivesReportedAt = r.now
+		}
+		node.diskRoomBytes = math.MaxInt64
+		if report != nil && report.DiskRoomBytes != nil {
+			node.diskRoomBytes = int64(min(*report.DiskRoomBytes, math.MaxInt64))
 		}
 		node.incomingCount = 0
 		node.outgoingCount = 0

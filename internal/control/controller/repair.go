@@ -20,14 +20,14 @@ const (
 func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	settledVoters := log.report.SettledVoters
 	settled := hasSameMembers(settledVoters, log.Voters)
-	if log.Moving && settled {
+	if log.Moving && settled && !log.HasLoan() {
 		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
 		log.replicaBackoff.extend(p.now + minBackoff)
 		return false
 	}
-	// The log has a leader, and so a majority without the replica that does not run.
+	// The log has a leader, and so a majority without the replica that does not run. Its node deletes it at once.
 	if log.damagedNode != 0 {
-		if replica := log.ReplicaOn(log.damagedNode); slices.Contains(log.Voters, replica) {
+		if replica := log.ReplicaOn(log.damagedNode); slices.Contains(log.Voters, replica) && log.hasHistoryWithout(replica) {
 			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
 			return true
 		}
@@ -35,10 +35,13 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
 	for _, node := range log.rollbackNodes {
 		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) &&
-			slices.Contains(log.report.Learners, uint64(replica)) {
+			slices.Contains(log.report.Learners, uint64(replica)) && log.hasHistoryWithout(replica) {
 			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
 			return true
 		}
+	}
+	if hasChanged := p.planLoan(log); hasChanged || log.HasLoan() {
+		return hasChanged
 	}
 	target := p.chooseTarget(log)
 	// A leader that acted on an older target can leave a configuration that differs from the catalog.
@@ -60,9 +63,7 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 	if len(log.Voters) == replicaCount && !slices.ContainsFunc(log.Voters, needsReplacement) {
 		return nil
 	}
-	if p.placer == nil {
-		p.buildPlacer(repairLimitPercent, func(node *nodeHistory) bool { return node.isAvailable })
-	}
+	p.buildRepairPlacer()
 	var target, lost, pausing []ids.NodeID
 	for _, voter := range log.Voters {
 		switch {
@@ -90,11 +91,18 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 			return nil
 		}
 	}
-	// Then, in order of preference: healthy nodes, pausing voters, any available node, drained nodes, and lost voters.
-	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, pausing, p.unhealthyNodes))
+	// Then, in order of preference: healthy holders, healthy nodes, pausing voters, any available node, drained nodes, and
+	// lost voters. A node without room gets no new replica.
+	for _, holder := range log.Retiring {
+		if p.getNode(holder.Node()).isAvailable && p.canReuseHolder(log, holder, target) {
+			target = appendUpTo(target, []ids.NodeID{holder.Node()}, replicaCount)
+		}
+	}
+	full := p.listNodesWithoutRoom(log)
+	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, full, pausing, p.unhealthyNodes))
 	target = appendUpTo(target, pausing, replicaCount)
-	target = addNodes(p.placer, log, target, replicaCount, lost)
-	target = appendUpTo(target, p.listDrainedNodes(target), replicaCount)
+	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, full))
+	target = appendUpTo(target, p.listDrainedNodes(slices.Concat(target, full)), replicaCount)
 	target = appendUpTo(target, lost, min(replicaCount, len(log.Voters)))
 	if len(target)%2 == 0 && len(target) > len(log.Voters) {
 		target = target[:len(target)-1] // An even count tolerates no more failures than one less.

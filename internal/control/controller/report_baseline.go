@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // ReportBaseline is a node's last report, so that a log whose report has not changed costs neither traffic nor the
@@ -17,6 +18,14 @@ type ReportBaseline struct {
 	mutex sync.Mutex
 	id    uint64
 	logs  map[uint64]*clusterv1.LeaderReport
+}
+
+// HasReportedTerm reports whether the report baseID has told the controller that the node leads log in term. The catalog
+// version of a call with that base is then at least as new as any that a leader of an earlier term has acted on.
+func (b *ReportBaseline) HasReportedTerm(baseID uint64, log ids.LogID, term uint64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return baseID == b.id && b.logs[uint64(log)].GetTerm() == term
 }
 
 // OmitUnchanged turns the node's complete response into the difference from the report baseID, if it has that.

@@ -113,6 +113,11 @@ type FollowerStatus struct {
 	FsyncDelay                time.Duration
 }
 
+// CanAcknowledge reports whether the follower receives entries, and its disk takes them within timeout.
+func (f *FollowerStatus) CanAcknowledge(timeout time.Duration) bool {
+	return !f.Suspected && f.State == StateReplicating && !f.IsDiskFull && f.FsyncDelay < timeout
+}
+
 // EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
 // which excludes the frames' headers. It scales by a replica that stores appliedBytes in streamBytes.
 func EstimateImportedBytes(positionByte, appliedBytes, streamBytes uint64) uint64 {

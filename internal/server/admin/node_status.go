@@ -154,8 +154,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		status.State = stateDiverged
 	}
 	for _, follower := range hosted.Followers {
-		if !follower.Suspected && follower.State == replica.StateReplicating && hosted.Configuration.IsVoter(follower.ID) &&
-			!follower.IsDiskFull && follower.FsyncDelay < weirv1.DefaultAppendTimeout {
+		if hosted.Configuration.IsVoter(follower.ID) && follower.CanAcknowledge(weirv1.DefaultAppendTimeout) {
 			status.WritableFollowerIds = append(status.WritableFollowerIds, uint64(follower.ID))
 		}
 	}

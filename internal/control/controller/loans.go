@@ -1,0 +1,193 @@
+package controller
+
+// This file lends a log a replica for each voter whose node is absent. The loan ends when that node returns, or when it
+// has been absent for repairAfter and the replica on loan has the history. See journal/loans.md.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// loanDelay is how long a node must be unhealthy before its logs get a loan. A restart is shorter.
+	loanDelay = 10 * time.Second
+	// The survivors cannot be expected to carry the load of 1/massLossDivisor of the nodes, if those are at least
+	// minMassLossCount.
+	massLossDivisor, minMassLossCount = 4, 3
+)
+
+// getAbsence returns for how long the node has not been reachable and healthy.
+func (r *round) getAbsence(node *nodeHistory) time.Duration {
+	if node.isHealthy {
+		return 0
+	}
+	return r.now - min(node.unhealthySince, node.unreachableSince)
+}
+
+// isAbsent reports whether another replica should vote instead of replica. One that has been replaced stays absent during
+// its node's hold-down.
+func (r *round) isAbsent(log *logHistory, replica ids.ReplicaID) bool {
+	node := r.getNode(replica.Node())
+	if !slices.Contains(log.Voters, replica) {
+		return !node.isHealthy || r.now-node.recoveredAt < node.holdDown
+	}
+	isUnusable := slices.Contains(log.report.UnusableReplicas, uint64(replica))
+	return node.isLost || (isUnusable && r.getAbsence(node) >= loanDelay)
+}
+
+// isOverdue reports whether the node of an absent replica is no longer expected to return.
+func (r *round) isOverdue(replica ids.ReplicaID) bool {
+	node := r.getNode(replica.Node())
+	return node.isLost || r.getAbsence(node) >= r.repairAfter
+}
+
+// canHaveLoan is false for a log whose home voters are to change, which chooseTarget does.
+func (r *round) canHaveLoan(log *logHistory) bool {
+	home := log.ListHomeVoters()
+	isLeaving := func(voter ids.ReplicaID) bool {
+		node := r.getNode(voter.Node())
+		return node.Node == nil || node.IsLeaving()
+	}
+	// Without the catalog's majority nothing can be lent, and it has five voters wherever it can.
+	return r.state.ClusterVersion() >= ids.ClusterVersion4 && log.ID != ids.CatalogLog && len(home) == log.ReplicaCount &&
+		!slices.ContainsFunc(home, isLeaving)
+}
+
+// planLoan starts, changes or ends the log's loan. It reports whether it has changed the log.
+func (p *replicaPlanner) planLoan(log *logHistory) bool {
+	home := log.ListHomeVoters()
+	absent := slices.DeleteFunc(slices.Clone(home), func(voter ids.ReplicaID) bool { return !p.isAbsent(log, voter) })
+	if len(absent) == 0 || !p.canHaveLoan(log) {
+		return log.HasLoan() && p.putMove(log, log.StartMove(listNodes(home)), maxRepairsPerNode)
+	}
+	target := p.chooseLoanTarget(log, absent)
+	if hasSameMembers(target, listNodes(home)) {
+		return log.HasLoan() && p.putMove(log, log.StartMove(target), maxRepairsPerNode)
+	}
+	isUnchanged := hasSameMembers(target, log.VoterNodes())
+	if isUnchanged && p.isLoanPermanent(log, absent) {
+		return p.putMove(log, log.EndLoan(), maxRepairsPerNode)
+	}
+	defersHistory := p.canDeferHistory(log, absent)
+	if isUnchanged && defersHistory == log.DefersHistory {
+		return false
+	}
+	return p.putMove(log, log.StartLoan(target, defersHistory), maxRepairsPerNode)
+}
+
+// canDeferHistory reports whether every absent voter is expected to return, and the others are an intact majority. Otherwise
+// the history may have a single reachable copy, and H1 would refuse another loan.
+func (p *replicaPlanner) canDeferHistory(log *logHistory, absent []ids.ReplicaID) bool {
+	isIntact := log.damagedNode == 0 && len(log.rollbackNodes) == 0
+	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, p.isOverdue)
+}
+
+// isLoanPermanent reports whether the return of the absent voters would no longer save a copy.
+func (p *replicaPlanner) isLoanPermanent(log *logHistory, absent []ids.ReplicaID) bool {
+	isExpected := func(voter ids.ReplicaID) bool { return !p.isOverdue(voter) }
+	isIncomplete := func(voter ids.ReplicaID) bool {
+		return log.IsOnLoan(voter) && (!log.isCurrent(voter) || !log.hasHistory(voter))
+	}
+	return !slices.ContainsFunc(absent, isExpected) && !slices.ContainsFunc(log.Voters, isIncomplete)
+}
+
+// chooseLoanTarget returns the nodes on which the log should vote while the home voters in absent do not.
+func (p *replicaPlanner) chooseLoanTarget(log *logHistory, absent []ids.ReplicaID) (target []ids.NodeID) {
+	home := log.ListHomeVoters()
+	add := func(replica ids.ReplicaID) {
+		if len(target) < len(home) && !slices.Contains(target, replica.Node()) {
+			target = append(target, replica.Node())
+		}
+	}
+	for _, voter := range slices.Concat(home, log.Voters) {
+		if !p.isAbsent(log, voter) {
+			add(voter)
+		}
+	}
+	// After repairAfter, lost redundancy is a greater risk than an uneven placement or load.
+	isRepair := slices.ContainsFunc(absent, p.isOverdue)
+	for _, holder := range log.Retiring {
+		if p.canReuseHolder(log, holder, target) {
+			add(holder)
+		}
+	}
+	for len(target) < len(home) && (isRepair || !p.isMassLoss) {
+		node := p.chooseLoanNode(log, target, isRepair)
+		if node == 0 {
+			break
+		}
+		target = append(target, node)
+	}
+	for _, voter := range log.Voters {
+		add(voter)
+	}
+	return target
+}
+
+// canReuseHolder reports whether a retiring replica, which has most of the log, can join the voters on target.
+func (p *replicaPlanner) canReuseHolder(log *logHistory, holder ids.ReplicaID, target []ids.NodeID) bool {
+	node := p.getNode(holder.Node())
+	return node.isHealthy && !node.isLost && !slices.Contains(target, node.ID) && p.keepsZoneTolerance(log, target, node)
+}
+
+// chooseLoanNode returns a healthy node with room for another replica beside those on target, or 0.
+func (p *replicaPlanner) chooseLoanNode(log *logHistory, target []ids.NodeID, isRepair bool) ids.NodeID {
+	p.buildRepairPlacer()
+	excluded := slices.Concat(listNodes(slices.Collect(log.Replicas())), p.unhealthyNodes, p.listNodesWithoutRoom(log))
+	if !isRepair {
+		excluded = append(excluded, p.listNodesAtReplicaLimit()...)
+	}
+	id := p.placer.ChooseAddition(target, excluded, log.load.getSustained())
+	if id == 0 || (!isRepair && !p.keepsZoneTolerance(log, target, p.getNode(id))) {
+		return 0
+	}
+	return id
+}
+
+// keepsZoneTolerance reports whether, with node added to target, its zone has a minority of the voters, or no more of them
+// than at home. A lost zone is therefore not replaced from the other two.
+func (p *replicaPlanner) keepsZoneTolerance(log *logHistory, target []ids.NodeID, node *nodeHistory) bool {
+	countInZone := func(nodes []ids.NodeID) (count int) {
+		for _, id := range nodes {
+			if member := p.getNode(id); member.Node != nil && member.CanonicalZone() == node.CanonicalZone() {
+				count++
+			}
+		}
+		return count
+	}
+	return countInZone(target) < max(log.ReplicaCount/2, countInZone(listNodes(log.ListHomeVoters())))
+}
+
+// listNodesAtReplicaLimit includes the replicas that this round has planned.
+func (p *replicaPlanner) listNodesAtReplicaLimit() (nodes []ids.NodeID) {
+	for _, node := range p.nodes {
+		if node.replicaRoom <= 0 {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// hasMassLoss reports whether so many nodes are unreachable that loans would overload the others.
+func (r *round) hasMassLoss() bool {
+	unreachableCount := 0
+	for _, node := range r.nodes {
+		if !node.isReachable && !node.IsLeaving() {
+			unreachableCount++
+		}
+	}
+	return unreachableCount >= minMassLossCount && massLossDivisor*unreachableCount >= r.state.CountStayingNodes()
+}
+
+// isChangingVoters reports whether the log has a move that needs the controller's attention. An established loan does not.
+func (l *logHistory) isChangingVoters() bool {
+	isPending := func(voter ids.ReplicaID) bool { return l.IsOnLoan(voter) && !l.isCurrent(voter) }
+	return l.Moving && (!l.HasLoan() || slices.ContainsFunc(l.Voters, isPending))
+}
+
+func listNodes(replicas []ids.ReplicaID) []ids.NodeID {
+	return (&catalog.Log{Voters: replicas}).VoterNodes()
+}
