@@ -59,6 +59,9 @@ func (h *host) checkCommit() {
 			firstOffset := log.state.FirstOffset()
 			log.commitEntry(entry, h.core.Term())
 			h.checkSettings(log, firstOffset)
+			if entry.Kind == raft.EntryConfig {
+				h.checkHistoryOnMajority()
+			}
 			if index == commit && entry.Term != h.core.Term() {
 				h.failf("commit rule: replica=%v in term=%d committed index=%d of term=%d by counting",
 					h.member.id, h.core.Term(), index, entry.Term)
@@ -195,6 +198,9 @@ func (s *simulation) checkConvergence() {
 		expected := log.applied.Encode(nil)
 		for _, id := range log.target {
 			h := log.findMember(id).host
+			if missing := h.member.disk.missingIndexes; len(missing) > 0 {
+				s.failf("convergence: log=%d replica=%v lacks the records of indexes=%v", log.id, id, missing)
+			}
 			if h.store.applied.Index != log.getCommitIndex() || h.core.Leader() == 0 ||
 				!bytes.Equal(h.store.state.Encode(nil), expected) {
 				s.failf("convergence: log=%d replica=%v has applied=%d leader=%v, expected the state at index=%d",

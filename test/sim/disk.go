@@ -15,6 +15,8 @@ type disk struct {
 	// entries follow base, and those up to released may no longer be read.
 	base, released uint64
 	entries        []raft.Entry
+	// missingIndexes are the entries whose records a tail has skipped. The slice is immutable.
+	missingIndexes []uint64
 }
 
 func (d *disk) clone() disk {

@@ -6,7 +6,7 @@
 // log must acknowledge an append and a read, and finish its membership change. Last, the clients stop: all
 // replicas must converge, and the event queue must become empty, which shows that an idle log is silent.
 //
-// The checks in oracle.go and checks.go run at every step.
+// The checks in oracle.go, checks.go and history.go run at every step.
 //
 //	go test ./test/sim                              # the fixed sample
 //	go test ./test/sim -seeds 100000 -timeout 1h    # a long run

@@ -18,7 +18,7 @@ var allFaults = []fault{
 	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk,
 	rollBackDisk, rollBackDiskWithoutTrace, damageLastWrite, damageLastWrite,
 	transferLeadership, changeMembership, changeMembership, deliverLateSnapshot, deliverLateSnapshot,
-	changeSettings, changeSettings,
+	changeSettings, changeSettings, lendReplica, lendReplica,
 }
 
 // startFaults enables a random subset of the faults, so that some runs concentrate on a few of them.
@@ -237,8 +237,9 @@ func deliverLateSnapshot(s *simulation, _ *node) {
 		return
 	}
 	receiver := choose(s, hosts...)
-	checkpoint := choose(s, hosts...).captureCheckpoint()
-	if store := &receiver.store; store.offered == nil && !store.isCheckpointing &&
+	// The replica itself must refuse a tail that it may not have.
+	checkpoint, ok := receiver.captureSnapshot(choose(s, hosts...), s.drawBoolean(0.5))
+	if store := &receiver.store; ok && store.offered == nil && !store.isCheckpointing &&
 		checkpoint.Index > store.applied.Index {
 		receiver.installSnapshot(checkpoint)
 		receiver.requestFlush()

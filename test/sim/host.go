@@ -63,6 +63,7 @@ func (m *member) open() {
 		simulation: s, member: m, log: m.log, node: m.node, written: m.disk.clone(), timerTime: replica.NoDeadline,
 	}
 	checkpoint := m.disk.checkpoint
+	checkpoint.LacksHistory = len(m.disk.missingIndexes) > 0
 	h.restoreStore(checkpoint)
 	entries := slices.Clone(m.disk.getEntries(checkpoint.Index))
 	for i := range entries {
@@ -84,6 +85,7 @@ func (m *member) open() {
 	}
 	m.host, h.core = h, h.replica.Core()
 	h.updatePeers()
+	h.scheduleFetch()
 	h.flush()
 }
 
@@ -143,6 +145,7 @@ func (h *host) flush() {
 	}
 	h.node.deltaBuffer.Publish(h.node.pool)
 	h.checkStep()
+	h.checkSuspicion()
 	h.member.isRollbackPossible = h.core.IsRollbackPossible()
 	deadline := h.replica.NextDeadline()
 	if deadline >= h.timerTime {
@@ -216,11 +219,18 @@ func (h *host) WriteSnapshot(pointer *checkpoint.Checkpoint, keepSuffix bool) ui
 		h.record("snapshot replaces log", h.member.id)
 		h.checkDropAfter(checkpoint.Index, nil)
 	}
+	skipped := h.listSkippedIndexes(pointer)
+	if pointer.Tail != nil {
+		h.checkTailInstallation(pointer, skipped)
+	}
 	return h.node.submitWrite(walWrite{
 		host: h,
 		// The WAL does not decode a checkpoint, so it knows only an upper bound of its term.
-		last:   raft.Position{Term: h.written.hardState.Term, Index: checkpoint.Index},
-		update: func(d *disk) { d.writeSnapshot(checkpoint, keepSuffix) },
+		last: raft.Position{Term: h.written.hardState.Term, Index: checkpoint.Index},
+		update: func(d *disk) {
+			d.writeSnapshot(checkpoint, keepSuffix)
+			d.missingIndexes = slices.Concat(d.missingIndexes, skipped)
+		},
 	})
 }
 
@@ -272,6 +282,7 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 	if err != nil {
 		h.failf("checkpoint: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)
 	}
+	checkpoint.LacksHistory, checkpoint.Tail = false, nil
 	h.store.applied = checkpoint
 	h.store.state = state
 }

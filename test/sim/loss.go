@@ -90,9 +90,11 @@ func (m *member) replaceDisk(replacement disk) {
 	m.disk = replacement
 }
 
-// hasMissingEntries reports whether a member has yet to regain entries that it has lost.
+// hasMissingEntries reports whether a member has yet to regain entries or records that it has lost.
 func (log *logState) hasMissingEntries() bool {
-	return slices.ContainsFunc(log.members, (*member).hasMissingEntries)
+	return slices.ContainsFunc(log.members, func(m *member) bool {
+		return m.hasMissingEntries() || (!m.isDeleted && len(m.lostDisks) > 0 && len(m.disk.missingIndexes) > 0)
+	})
 }
 
 func (m *member) hasMissingEntries() bool {

@@ -25,10 +25,13 @@ type logState struct {
 	producers [producerCount]sequencer.Producer
 	// isChanging is true while the controller runs.
 	isChanging bool
+	// loanCount counts the running calls of lendReplica, which keep the removed members.
+	loanCount  int
+	isInternal bool
 }
 
 func (s *simulation) createLog(id ids.LogID) {
-	log := &logState{id: id}
+	log := &logState{id: id, isInternal: id == ids.CatalogLog}
 	s.addRevision(log)
 	for i := range log.producers {
 		log.producers[i] = sequencer.Producer{
@@ -129,13 +132,19 @@ func (s *simulation) startController(log *logState) {
 func (s *simulation) runController(log *logState) {
 	if leader := log.findLeader(); leader != nil {
 		s.repairLostVoter(log, leader)
-		if err := leader.replica.ChangeConfiguration(replica.Target{Voters: log.target}); err != nil {
+		if err := leader.replica.ChangeConfiguration(replica.Target{Voters: log.target, KeepsHolders: log.loanCount > 0}); err != nil {
 			s.failf("ChangeConfiguration: log=%d target=%v: %v", log.id, log.target, err)
 		}
 		leader.flush()
 		configuration, index := leader.core.Configuration()
 		if leader.core.HasCommittedInTerm() && leader.core.Term() == log.getNewest().commitTerm &&
-			index <= leader.core.CommitIndex() && configuration.Equal(raft.Configuration{Voters: log.target}) && log.findLostVoter() < 0 {
+			index <= leader.core.CommitIndex() && configuration.Equal(raft.Configuration{Voters: log.target}) && log.findLostVoter() < 0 &&
+			log.loanCount == 0 {
+			for _, m := range log.members {
+				if !m.isDeleted && !slices.Contains(log.target, m.id) {
+					log.checkRelease(m)
+				}
+			}
 			log.deleteRemovedMembers()
 			log.isChanging = false
 			return

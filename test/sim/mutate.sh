@@ -88,6 +88,23 @@ check_mutation 'upgrade entry before the cluster version' replica/settings.go \
 check_mutation 'outdated settings replace newer ones' sequencer/settings.go ' && proposed.Revision.IsAfter(s.Revision)' ''
 check_mutation 'trim by a search with outdated settings' sequencer/trim_plan.go ' && p.isBeyondRetention(last)' ''
 check_mutation 'forced recovery continues the history' replica/settings.go '!r.state.HasHistory(r.core.Term())' '!r.state.IsUpgraded()'
+check_mutation 'H1: voters change whoever has the history' raft/history.go 'if next.IsJoint() && compute' 'if false && compute'
+check_mutation 'H1: copies are counted at an earlier index' raft/history.go 'r.getHistoryIndex) < r.commit' 'r.getHistoryIndex)+1 < r.commit'
+check_mutation 'H1: copies count without a report in the term' raft/leader.go 'epoch: 1,' 'epoch: 1, historyIndex: r.log.last + 1,'
+check_mutation 'H1: holders count as voters' raft/history.go 'computeMajorityValue(next.Voters,' 'computeMajorityValue(next.OutgoingVoters,'
+check_mutation 'H1: a follower with a tail counts as a copy' raft/follower.go 'flagIf(status.LacksHistory,' 'flagIf(false,'
+check_mutation 'H1: a leader with a tail counts as a copy' raft/history.go 'id != r.id || r.host.LocalStatus().LacksHistory' 'id != r.id'
+check_mutation 'H1: a restart forgets the missing ranges' replica/replica.go 'config.Checkpoint.LacksHistory' 'false'
+check_mutation 'H2: a tail replaces acknowledged entries' replica/history.go ' || saved.Tail.CopiedEntry != last' ''
+check_mutation 'H2: a suspect replica takes a tail' replica/history.go 'isRestricted := r.core.IsRollbackPossible() ||' 'isRestricted :='
+check_mutation 'H2: an uncertain replica takes a tail' replica/history.go ' || r.core.VoteFloor() != (raft.Position{})' ''
+check_mutation 'H2: a rollback mark ends without the history' raft/history.go 'r.isRollbackPossible && r.host.LocalStatus().LacksHistory' 'false'
+check_mutation 'H3: a majority releases a holder' raft/history.go \
+	'!r.configuration().hasVoter(func(id ids.ReplicaID) bool { return r.getHistoryIndex(id) <' \
+	'r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.getHistoryIndex(id) >='
+check_mutation 'H3: a removal releases a holder' raft/history.go '(next.IsJoint() || !r.HasHistoryOnAllVoters())' '!next.IsJoint()'
+check_mutation 'H6: an internal log takes a tail' replica/history.go 'r.settings.History.AllowsTail &&' ''
+check_mutation 'H8: a tail precedes the upgrade entry' replica/history.go ' && state.IsUpgraded()' ' && state != nil'
 
 echo "| Broken rule | Simulator: lowest failing seed of $seed_count (check) | First failing scripted test |"
 echo '|---|---|---|'

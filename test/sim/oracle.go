@@ -47,6 +47,8 @@ type oracle struct {
 	votes   map[voteID]ids.ReplicaID
 	// acknowledgedIndex is the highest index that a client has been told of, by an append or a read.
 	acknowledgedIndex uint64
+	// upgradeIndex is that of the upgrade entry, or 0.
+	upgradeIndex uint64
 }
 
 func newOracle(initial raft.Configuration) oracle {
@@ -85,6 +87,9 @@ func (o *oracle) commitEntry(entry raft.Entry, commitTerm uint64) {
 			o.keys = append(o.keys, effect.Key)
 		}
 	case raft.EntryNoop:
+	}
+	if o.upgradeIndex == 0 && o.state.IsUpgraded() {
+		o.upgradeIndex = entry.Index
 	}
 	next.keyCount = len(o.keys)
 	o.committed = append(o.committed, next)

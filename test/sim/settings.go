@@ -40,6 +40,7 @@ func (s *simulation) addRevision(log *logState) {
 func (m *member) fetchSettings() {
 	m.settings = m.log.revisions[len(m.log.revisions)-1]
 	m.settings.SegmentBytes = sequencer.MinSegmentBytes + uint64(m.node.id%2)
+	m.settings.History.AllowsTail = !m.log.isInternal
 	m.settings.IsFromVersion3 = m.node.simulation.clusterVersion < ids.ClusterVersion4
 }
 

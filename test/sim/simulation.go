@@ -50,6 +50,8 @@ type parameters struct {
 	batchProbability float64
 	// triggerProbability is the chance of a fault right after an election, a vote or a configuration change.
 	triggerProbability float64
+	// fetchProbability is the chance that an attempt to fetch missing records is made while faults occur.
+	fetchProbability float64
 	// reorders lifts the order of each connection, and reportsLoss reports a loss before the faults stop.
 	reorders, reportsLoss, encodes bool
 	limits                         credit.Limits
@@ -143,6 +145,7 @@ func (s *simulation) chooseParameters() {
 	s.requestInterval = s.faultDuration / choose[time.Duration](s, 15, 100, 200)
 	s.networkDelay, s.fsyncDelay = choose(s, ms/5, 2*ms, 20*ms), choose(s, ms/2, 5*ms, 30*ms)
 	s.batchProbability, s.triggerProbability = choose(s, 0, 0.3, 0.9), choose(s, 0, 0.05, 0.3)
+	s.fetchProbability = choose(s, 0, 0.3, 1)
 	s.reorders, s.reportsLoss, s.encodes = s.drawBoolean(0.4), s.drawBoolean(0.7), s.drawBoolean(0.1)
 
 	backlog := raft.LogSize{Bytes: choose[int64](s, 2<<10, 8<<10, 64<<10), Entries: choose[int64](s, 8, 32, 200)}

@@ -25,7 +25,7 @@ var requiredStates = []string{
 	"pause", "urgent recovery", "snapshot keeps suffix", "snapshot replaces log", "entry load", "apply from WAL",
 	"configuration change", "replica deletion", "wiped disk", "disk rollback",
 	"torn last write", "damaged last write", "rollback without trace", "forced recovery",
-	"cluster upgrade", "change of settings", "trim",
+	"cluster upgrade", "change of settings", "trim", "tail", "history fetched", "loan",
 }
 
 func TestSeeds(t *testing.T) {

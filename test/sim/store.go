@@ -23,7 +23,7 @@ type storeState struct {
 	applied checkpoint.Checkpoint
 	state   *sequencer.AppliedState
 
-	isApplying, isCheckpointing bool
+	isApplying, isCheckpointing, isFetching bool
 	// offered is the snapshot between OnSnapshotReady and FinishInstall. It suspends apply and checkpoints.
 	offered *checkpoint.Checkpoint
 	// recovery has a TargetIndex while a transfer is requested.
@@ -134,18 +134,21 @@ func (h *host) pullSnapshot() {
 		h.store.isPulling = false
 		return
 	}
-	var sources []*host
+	var snapshots []checkpoint.Checkpoint
 	for _, id := range recovery.Sources {
 		source := h.log.findMember(id).host
 		if source != nil && h.isConnected(h.node, source.node) && source.store.applied.Index >= recovery.TargetIndex {
-			sources = append(sources, source)
+			isTail := recovery.AllowsTail && source.store.state.IsUpgraded() && h.drawBoolean(0.8)
+			if saved, ok := h.captureSnapshot(source, isTail); ok {
+				snapshots = append(snapshots, saved)
+			}
 		}
 	}
-	if len(sources) == 0 {
+	if len(snapshots) == 0 {
 		h.scheduleInput(pullRetryInterval, h.pullSnapshot)
 		return
 	}
-	checkpoint := choose(h.simulation, sources...).captureCheckpoint()
+	checkpoint := choose(h.simulation, snapshots...)
 	duration := h.drawDuration(20 * time.Millisecond)
 	if h.hasFaults && h.drawBoolean(0.3) {
 		duration = h.drawDuration(time.Second)
@@ -170,6 +173,7 @@ func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 }
 
 func (h *host) installSnapshot(checkpoint checkpoint.Checkpoint) {
+	checkpoint.LacksHistory = len(h.member.disk.missingIndexes)+len(h.listSkippedIndexes(&checkpoint)) > 0
 	h.store.offered = &checkpoint
 	h.store.recovery = replica.SnapshotRequest{}
 	keys := sequencer.KeySuffix{FirstOffset: h.store.state.NextOffset(), Keys: h.log.getKeys(checkpoint.Index)}
@@ -181,4 +185,5 @@ func (h *host) FinishInstall(accepted bool) {
 		h.restoreStore(*h.store.offered)
 	}
 	h.store.offered = nil
+	h.scheduleFetch()
 }

@@ -114,7 +114,7 @@ func (p *replicaPlanner) hasMoveCapacity() bool {
 // canMove requires that the nodes of target are healthy and have room, that the voters which stay are caught up, and that
 // those which leave are neither paused nor at their node's limit.
 func (p *replicaPlanner) canMove(log *logHistory, target []ids.NodeID) bool {
-	isUnfit := func(id ids.NodeID) bool { return !p.getNode(id).isHealthy || !p.getNode(id).hasRoomFor(log) }
+	isUnfit := func(id ids.NodeID) bool { return p.getNode(id).hasFailed || !p.getNode(id).hasRoomFor(log) }
 	problemCount := len(log.report.PausedReplicas) + len(log.report.ReplicasWithoutHistory) + len(log.rollbackNodes)
 	return problemCount == 0 && !slices.ContainsFunc(target, isUnfit) && !slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool {
 		if slices.Contains(target, voter.Node()) {

@@ -36,9 +36,11 @@ func TestCatalogSpreadsToZonesThatJoinLater(t *testing.T) {
 
 func TestDeadNodeIsReplacedWithinItsZoneAfterRepairAfter(t *testing.T) {
 	m := newModel(t, 9, 3, 600)
+	m.fetchRounds = 1
 	m.down[1] = true
 	m.run(testRepairAfter - 2*time.Second)
-	require.Zero(t, m.moveCount)
+	require.Zero(t, m.fetchedRoundCount)
+	require.Equal(t, 200, m.countReplicas(1))
 
 	m.run(10 * time.Second)
 	require.Zero(t, m.countReplicas(1))

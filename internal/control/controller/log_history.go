@@ -30,6 +30,8 @@ type logHistory struct {
 	// damagedNode reported in this round that its replica cannot start, or is zero.
 	damagedNode ids.NodeID
 	load        loadMeter
+	// hasPlannedMove means that this controller has started the move in progress.
+	hasPlannedMove bool
 
 	disturbances
 	// nextElectionAt is the earliest time for another election that is meant to clear a suspect replica.

@@ -113,6 +113,7 @@ func (p *replicaPlanner) putMove(log *logHistory, moved catalog.Log, limit int) 
 		p.placer.RemoveLog(log.VoterNodes(), log.load.getSustained())
 		p.placer.AddLog(target, log.load.getSustained())
 	}
+	log.hasPlannedMove = true
 	p.countMove(&moved, log)
 	p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, moved)
 	p.plan.Moving = true

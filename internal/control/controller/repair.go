@@ -22,7 +22,10 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	settled := hasSameMembers(settledVoters, log.Voters)
 	if log.Moving && settled && !log.HasLoan() {
 		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
-		log.replicaBackoff.extend(p.now + minBackoff)
+		if !log.hasPlannedMove {
+			log.replicaBackoff.extend(p.now + minBackoff) // Balancing must not undo an operator's move at once.
+		}
+		log.hasPlannedMove = false
 		return false
 	}
 	// The log has a leader, and so a majority without the replica that does not run. Its node deletes it at once.
