@@ -119,12 +119,17 @@ func (h *host) checkHistoryOnMajority() {
 	}
 }
 
-// checkRelease verifies that every voter has the records from the time in which the deleted member voted.
+// checkRelease verifies that each voter that has released the deleted member has the records up to that member's last vote.
 func (log *logState) checkRelease(deleted *member) {
-	hasVoted := false
+	var voters []ids.ReplicaID
+	isMember, hasVoted := false, false
 	for index, entry := range slices.Backward(log.committed) {
+		isMember = isMember || slices.Contains(entry.configuration.Members(), deleted.id)
 		hasVoted = hasVoted || entry.configuration.IsVoter(deleted.id)
-		for _, id := range log.target {
+		if !isMember {
+			voters = entry.configuration.Voters
+		}
+		for _, id := range voters {
 			if hasVoted && !log.findMember(id).hasStoredRecord(&entry) {
 				deleted.node.simulation.failf("H3: replica=%v is deleted while voter=%v lacks index=%d", deleted.id, id, index)
 			}

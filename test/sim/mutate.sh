@@ -93,12 +93,14 @@ check_mutation 'H1: copies are counted at an earlier index' raft/history.go 'r.g
 check_mutation 'H1: copies count without a report in the term' raft/leader.go 'epoch: 1,' 'epoch: 1, historyIndex: r.log.last + 1,'
 check_mutation 'H1: holders count as voters' raft/history.go 'computeMajorityValue(next.Voters,' 'computeMajorityValue(next.OutgoingVoters,'
 check_mutation 'H1: a follower with a tail counts as a copy' raft/follower.go 'flagIf(status.LacksHistory,' 'flagIf(false,'
-check_mutation 'H1: a leader with a tail counts as a copy' raft/history.go 'id != r.id || r.host.LocalStatus().LacksHistory' 'id != r.id'
+check_mutation 'H1: a leader with a tail counts as a copy' raft/history.go ' || local.LacksHistory' ''
 check_mutation 'H1: a restart forgets the missing ranges' replica/replica.go 'config.Checkpoint.LacksHistory' 'false'
 check_mutation 'H2: a tail replaces acknowledged entries' replica/history.go ' || saved.Tail.CopiedEntry != last' ''
 check_mutation 'H2: a suspect replica takes a tail' replica/history.go 'isRestricted := r.core.IsRollbackPossible() ||' 'isRestricted :='
 check_mutation 'H2: an uncertain replica takes a tail' replica/history.go ' || r.core.VoteFloor() != (raft.Position{})' ''
 check_mutation 'H2: a rollback mark ends without the history' raft/history.go 'r.isRollbackPossible && r.host.LocalStatus().LacksHistory' 'false'
+check_mutation 'H2: a paused follower never learns of its commits' raft/replication.go 'r.maybeConfirmEntries(p, m)' ''
+check_mutation 'entries of another term count as confirmed' raft/history.go 'r.log.contains(index, entry.Term)' 'index > 0'
 check_mutation 'H3: a majority releases a holder' raft/history.go \
 	'!r.configuration().hasVoter(func(id ids.ReplicaID) bool { return r.getHistoryIndex(id) <' \
 	'r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.getHistoryIndex(id) >='

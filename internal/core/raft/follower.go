@@ -115,6 +115,8 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 	f.leaderCommit = max(f.leaderCommit, m.Commit)
 	if m.Type == MessageAppend {
 		r.handleAppend(m)
+	} else if m.Type == MessageCommit {
+		r.verifyEntries(m.position())
 	}
 	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
 

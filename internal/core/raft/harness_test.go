@@ -43,6 +43,8 @@ type testReplica struct {
 	status        LocalStatus
 	suspects      map[ids.NodeID]bool
 	congestedNode ids.NodeID
+	// termEnd is the result of FindCommittedEntry.
+	termEnd Position
 }
 
 func toID(number int) ids.ReplicaID { return ids.NewReplicaID(ids.NodeID(number), 1) }
@@ -258,6 +260,8 @@ func (r *testReplica) AvailableCredit(bool) LogSize {
 }
 
 func (r *testReplica) IsCongested(node ids.NodeID, _ bool) bool { return node == r.congestedNode }
+
+func (r *testReplica) FindCommittedEntry(uint64) Position { return r.termEnd }
 
 func (r *testReplica) LocalStatus() LocalStatus { return r.status }
 

@@ -84,3 +84,23 @@ func (r *Raft) maybeHoldCommit(voters []ids.ReplicaID) {
 func (r *Raft) maybeEndSuspicion() {
 	r.isRollbackPossible = r.isRollbackPossible && r.host.LocalStatus().LacksHistory
 }
+
+// maybeConfirmEntries tells a follower that needs a snapshot which of its entries have committed. No probe can, because the
+// leader has compacted them. Their records may be on no other reachable replica, and only apply makes them a source.
+func (r *Raft) maybeConfirmEntries(p *progress, response *Message) {
+	if !response.Flags.Has(FlagReject) || response.HintIndex <= response.Commit {
+		return
+	}
+	if committed := r.host.FindCommittedEntry(response.HintTerm); committed.Index > response.Commit {
+		m := r.newMessage(MessageCommit, p.id)
+		m.Index, m.LogTerm = committed.Index, committed.Term
+		r.host.Send(m)
+	}
+}
+
+// verifyEntries takes an entry of the leader's log. Any earlier entry of the same term precedes it there too.
+func (r *Raft) verifyEntries(entry Position) {
+	if index := r.log.findMatchCandidate(entry.Index, entry.Term); r.log.contains(index, entry.Term) {
+		r.following.verified = max(r.following.verified, index)
+	}
+}

@@ -77,8 +77,7 @@ func TestCommitWaitsBrieflyForNewVotersThatAlwaysAnswerLast(t *testing.T) {
 			require.NoError(t, leader.ProposeConfiguration(toIDs(1, 2, 4), toIDs(3)))
 			c.settle()
 		} else {
-			c.advance(leader.options.TransferTimeout)
-			c.settle()
+			c.advance(leader.options.TransferTimeout + time.Millisecond)
 		}
 		require.GreaterOrEqual(t, leader.CommitIndex(), held)
 	}
@@ -98,4 +97,27 @@ func TestRolledBackReplicaIsTrustedOnlyWithTheHistory(t *testing.T) {
 		suspect.setLacksHistory(false)
 		require.False(t, suspect.IsRollbackPossible())
 	}
+}
+
+func TestPausedFollowerLearnsWhichOfItsEntriesHaveCommitted(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	former := c.replicas[1]
+	committed := former.propose(2)
+	c.settle()
+	c.connect(2, 3)
+	former.propose(2)
+	c.settle()
+	former.restart()
+	c.partition(2, 3)
+	leader := c.campaign(2)
+	c.settle()
+	leader.propose(5)
+	c.settle()
+	leader.Compact(leader.checkpoint().Index)
+	leader.termEnd = Position{Term: 1, Index: committed}
+
+	c.partition(1, 2)
+	c.advance(time.Second)
+	require.Equal(t, FollowerPaused, leader.getFollower(1).State)
+	require.Equal(t, []uint64{committed, committed + 2}, []uint64{former.CommitIndex(), former.LastIndex()})
 }

@@ -15,7 +15,7 @@ const (
 	MessageAppend MessageType = iota + 1
 	// MessageAppendResponse reports that the log is durable up to (Index, LogTerm).
 	MessageAppendResponse
-	// MessageCommit carries a commit index and has no response.
+	// MessageCommit carries a commit index and has no response. If Index is not 0, (Index, LogTerm) is a committed entry.
 	MessageCommit
 	// MessagePreVote asks whether the receiver would vote in Term for a log ending at (Index, LogTerm).
 	MessagePreVote

@@ -40,6 +40,7 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 	switch {
 	case p.state != FollowerReplicating:
 		r.advanceRecovery(p)
+		r.maybeConfirmEntries(p, m)
 	case m.Sequence != p.epoch:
 	case !m.Flags.Has(FlagReject):
 		p.probing = false

@@ -133,12 +133,14 @@ type loopbackGroup struct {
 	payload  []byte
 }
 
-func (h *loopbackHost) Send(m *Message)                      { h.group.replicas[m.To.Node()-1].Step(0, m) }
-func (h *loopbackHost) WriteEntries([]Entry) uint64          { h.sequence++; return h.sequence }
-func (h *loopbackHost) WriteHardState(HardState) uint64      { return h.WriteEntries(nil) }
-func (h *loopbackHost) WriteSnapshot(Snapshot, bool) uint64  { return h.WriteEntries(nil) }
-func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)       {}
-func (h *loopbackHost) AvailableCredit(bool) LogSize         { return LogSize{1 << 30, 1 << 20} }
+func (h *loopbackHost) Send(m *Message)                     { h.group.replicas[m.To.Node()-1].Step(0, m) }
+func (h *loopbackHost) WriteEntries([]Entry) uint64         { h.sequence++; return h.sequence }
+func (h *loopbackHost) WriteHardState(HardState) uint64     { return h.WriteEntries(nil) }
+func (h *loopbackHost) WriteSnapshot(Snapshot, bool) uint64 { return h.WriteEntries(nil) }
+func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)      {}
+func (h *loopbackHost) AvailableCredit(bool) LogSize        { return LogSize{1 << 30, 1 << 20} }
+func (*loopbackHost) FindCommittedEntry(uint64) Position    { return Position{} }
+
 func (h *loopbackHost) LocalStatus() LocalStatus             { return LocalStatus{} }
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool    { return false }
 func (h *loopbackHost) GetDistance(ids.NodeID) time.Duration { return 0 }

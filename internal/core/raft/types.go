@@ -164,6 +164,8 @@ type Host interface {
 	AvailableCredit(useReserve bool) LogSize
 	// LocalStatus returns the state machine's progress and health.
 	LocalStatus() LocalStatus
+	// FindCommittedEntry returns the last committed entry of a term up to maxTerm that the host knows, or the zero value.
+	FindCommittedEntry(maxTerm uint64) Position
 	// IsSuspected reports whether the failure detector suspects node.
 	IsSuspected(node ids.NodeID) bool
 	// HasFailed reports whether node answers too late to lead. It may still be reachable, and needed for a quorum.

@@ -46,6 +46,10 @@ func (h *coreHost) LocalStatus() raft.LocalStatus {
 	}
 }
 
+func (h *coreHost) FindCommittedEntry(maxTerm uint64) raft.Position {
+	return h.state.FindTermEnd(maxTerm, h.core.Term())
+}
+
 func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }
 
 func (h *coreHost) HasFailed(node ids.NodeID) bool {

@@ -59,6 +59,7 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) (ef
 		}
 		return Effect{}
 	}
+	s.recordEntry(index, term)
 	s.advanceTime(term, payload.stamp)
 	wasOpen := s.IsSegmentOpen()
 	effect.HistoryNonce = s.history.nonce

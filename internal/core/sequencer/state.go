@@ -48,6 +48,7 @@ type logState struct {
 	// minKeySeconds is the earliest creation time of a key that was live at the last change of settings.
 	minKeySeconds int64
 	history       historyState
+	termEnds      termEnds
 	legacyKeys    legacyKeyConversion
 	keyFiles      keyFileState
 	uploads       Uploads
@@ -261,6 +262,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeInvalid}
 	}
 	s.restoreAllKeys()
+	s.recordEntry(index, term)
 	s.advanceTime(term, payload.stamp)
 	s.keys.expire(&s.logState)
 	switch payload.Command {
