@@ -56,6 +56,17 @@ func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
 }
 
 func registerFetcherMetrics(factory promauto.Factory, n *Node) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_missing_history_bytes", Help: "Size of the old records that the node's replicas lack.",
+	}, func() (sizeBytes float64) {
+		for log := range n.IterateLogs {
+			if n.engine.LacksHistory(log) {
+				applied, _ := n.engine.Status(log) // A log that has been deleted since lacks nothing.
+				sizeBytes += float64(applied.MissingBytes)
+			}
+		}
+		return sizeBytes
+	})
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "weir_fetch_received_bytes_total", Help: "Bytes that the node fetched from others: missing ranges, repairs, key files and the answers to reads.",
 	}, func() float64 { return float64(n.fetcher.Stats().ReceivedBytes) })

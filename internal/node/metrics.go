@@ -57,9 +57,9 @@ func newMetrics(n *Node) *metrics {
 	},
 		func() float64 { return n.engine.Delay().Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers.",
+		Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers, and by the fetches of the history that they skipped.",
 	},
-		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes) })
+		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes + n.fetcher.Stats().FilledBytes) })
 	registerFetcherMetrics(factory, n)
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "weir_peer_dropped_frames_total",

@@ -256,7 +256,7 @@ func (n *Node) start() {
 	n.snapshots = snapshot.New(snapshot.Config{
 		Endpoint: n.transfers, Fetcher: n.fetcher, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer,
 		Node: n.config.NodeID, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
-		EncodeNewerCatalog: n.config.EncodeNewerCatalog,
+		EncodeNewerCatalog: n.config.EncodeNewerCatalog, SegmentBytes: n.config.SegmentBytes,
 	})
 	n.connectShards()
 	n.transfers.Start()

@@ -18,8 +18,9 @@ const applyPollInterval = 20 * time.Millisecond
 // ReplicaStatus describes one running replica.
 type ReplicaStatus struct {
 	replica.Status
-	Log         ids.LogID
-	StoredBytes uint64
+	Log ids.LogID
+	// StoredBytes is the size of the retained records, of which the replica lacks MissingHistoryBytes.
+	StoredBytes, MissingHistoryBytes uint64
 	// StreamEndByte is the position at which the stored stream ends.
 	StreamEndByte uint64
 	// HasDamage means that retained records are corrupt, and that their repair has failed.
@@ -53,6 +54,7 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		status.Recovery = n.findRecovery(status.Log)
 		if applied, err := n.engine.Status(status.Log); err == nil {
 			status.StoredBytes = applied.StoredBytes
+			status.MissingHistoryBytes = applied.MissingBytes
 			status.StreamEndByte = applied.EndByte
 			status.HasDamage = applied.HasDamage
 			if status.Recovery != nil {

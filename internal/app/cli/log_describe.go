@@ -30,6 +30,8 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	text.addRow("leader:", formatOptional(log.Leader))
 	text.addRow("first offset:", log.FirstOffset)
 	text.addRow("next offset:", log.NextOffset)
+	text.addRow("spare voter:", formatYesOrNo(log.HasSpare))
+	text.addRow("history copies:", log.MinHistoryCopies)
 	if len(log.RecoveryOffsets) > 0 {
 		text.addRow("recovery offsets:", log.RecoveryOffsets)
 	}
@@ -51,14 +53,16 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 		text.addRow("problem:", log.Problem)
 	}
 	text.addLine("")
-	text.addRow("NODE", "ROLE", "STATE", "BACKLOG", "BACKLOG ENTRIES", "LAG", "STORED", "RECOVERY")
+	text.addRow("NODE", "ROLE", "STATE", "BACKLOG", "BACKLOG ENTRIES", "LAG", "STORED", "MISSING HISTORY", "RECOVERY")
 	for _, replica := range log.Replicas {
 		if replica.State == "unreachable" {
-			text.addRow(replica.Node, formatOptional(replica.Role), replica.State, "-", "-", "unknown", "-", "-")
+			text.addRow(replica.Node, formatOptional(replica.Role), replica.State, "-", "-", "unknown", "-", "-", "-")
 			continue
 		}
 		text.addRow(replica.Node, formatOptional(replica.Role), replica.State, formatBytes(replica.BacklogBytes), replica.BacklogEntries,
-			formatBytes(replica.LagBytes), formatBytes(replica.StoredBytes), formatRecovery(replica.Recovery))
+			formatBytes(replica.LagBytes), formatBytes(replica.StoredBytes-min(replica.MissingHistoryBytes, replica.StoredBytes)),
+			formatBytes(replica.MissingHistoryBytes),
+			formatRecovery(replica.Recovery))
 	}
 }
 
@@ -75,4 +79,11 @@ func formatRecovery(recovery *weirv1.Recovery) string {
 	}
 	return fmt.Sprintf("%s to copy from %s at %s/s, %s", formatBytes(recovery.RemainingBytes), formatOptional(recovery.SourceNode),
 		formatBytes(uint64(recovery.BytesPerSecond)), estimate)
+}
+
+func formatYesOrNo(isTrue bool) string {
+	if isTrue {
+		return "yes"
+	}
+	return "no"
 }

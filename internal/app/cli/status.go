@@ -46,6 +46,10 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s; cluster version %d",
 		status.ClusterId, status.Health, status.LogCount, status.DegradedLogCount, status.UnavailableLogCount,
 		formatOptional(status.CatalogLeader), status.ClusterVersion)
+	if status.NoSpareLogCount > 0 || status.MissingHistoryBytes > 0 {
+		text.addLine("redundancy: %d logs without a spare voter, at least %d copies of history, %s of history to fetch",
+			status.NoSpareLogCount, status.MinHistoryCopies, formatBytes(status.MissingHistoryBytes))
+	}
 	if appends := status.Appends; appends != nil {
 		text.addLine("publishers: %.1f appends/s with %.1f records/s, %.1f misses/s, p99 %s",
 			appends.AcknowledgedPerSecond, appends.RecordsPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))

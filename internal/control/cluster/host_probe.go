@@ -112,7 +112,7 @@ func (c *Cluster) StartHostProbe(ctx context.Context, logCount int) *HostProbe {
 	return p
 }
 
-// IsUsable reports whether node is known or presumed to answer, and to trust a new replica.
+// IsUsable reports whether node is known or presumed to answer, to have room for a new replica, and to trust it.
 func (p *HostProbe) IsUsable(node ids.NodeID) bool { return !p.isUnusable[node] }
 
 // ConfirmHosts probes those of hosts that p has not probed, and reports whether that has left IsUsable unchanged.
@@ -141,8 +141,9 @@ func (p *HostProbe) probeNodes(ctx context.Context, nodes []ids.NodeID) (isUncha
 	isUnchanged = true
 	for _, id := range nodes {
 		isSilent, isSuspecting := identities[id] == nil, identities[id].GetSuspectsNewReplicas()
-		isUnchanged = isUnchanged && p.isUnusable[id] == (isSilent || isSuspecting)
-		p.isProbed[id], p.isUnusable[id], p.Suspecting[id] = true, isSilent || isSuspecting, isSuspecting
+		isUnusable := isSilent || isSuspecting || identities[id].GetLacksDiskRoom()
+		isUnchanged = isUnchanged && p.isUnusable[id] == isUnusable
+		p.isProbed[id], p.isUnusable[id], p.Suspecting[id] = true, isUnusable, isSuspecting
 		if ctx.Err() == nil {
 			p.cluster.silentHosts.set(id, isSilent)
 		}

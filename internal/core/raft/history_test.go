@@ -120,4 +120,11 @@ func TestPausedFollowerLearnsWhichOfItsEntriesHaveCommitted(t *testing.T) {
 	c.advance(time.Second)
 	require.Equal(t, FollowerPaused, leader.getFollower(1).State)
 	require.Equal(t, []uint64{committed, committed + 2}, []uint64{former.CommitIndex(), former.LastIndex()})
+
+	// An entry of term 2 says nothing about the follower's entries of term 1.
+	former.Step(c.now, &Message{
+		Type: MessageCommit, Log: former.logID, From: toID(2), To: toID(1), Term: leader.Term(), Commit: leader.CommitIndex(),
+		Index: leader.CommitIndex(), LogTerm: 2,
+	})
+	require.Equal(t, committed, former.CommitIndex())
 }

@@ -93,6 +93,19 @@ type Status struct {
 	WriteLimit int64
 }
 
+// CountHistoryCopies returns the number of replicas that a leader reaches, and that have every record.
+func (s *Status) CountHistoryCopies() (count int) {
+	if !s.LacksHistory {
+		count++
+	}
+	for _, follower := range s.Followers {
+		if follower.HasHistory && !follower.Suspected && follower.State == StateReplicating {
+			count++
+		}
+	}
+	return count
+}
+
 // FollowerStatus is a leader's view of another replica.
 type FollowerStatus struct {
 	ID         ids.ReplicaID

@@ -35,6 +35,10 @@ var replicaGauges = [...]replicaGauge{
 		func(s *replica.Status) bool { return s.State != replica.StateReplicating }),
 	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",
 		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.ToleratesVoterLoss }),
+	newReplicaCount("weir_replicas_missing_history", "Replicas on the node that lack old records or keys, and have yet to fetch them.",
+		func(s *replica.Status) bool { return s.LacksHistory }),
+	newReplicaCount("weir_logs_with_one_history_copy", "Replicated logs that the node leads and whose whole history is on at most one reachable replica.",
+		func(s *replica.Status) bool { return len(s.Followers) > 0 && s.CountHistoryCopies() <= 1 }),
 	{
 		prometheus.NewDesc("weir_follower_lag_max_bytes",
 			"Highest lag of any follower of the logs that the node leads.", nil, nil),

@@ -91,12 +91,17 @@ type Config struct {
 }
 
 // Stats holds counters since the start of the node.
-type Stats struct{ ReceivedBytes, SentBytes uint64 }
+type Stats struct {
+	ReceivedBytes, SentBytes uint64
+	// FilledBytes counts the frames that have arrived for missing ranges.
+	FilledBytes uint64
+}
 
 // Fetcher fetches for one node, and serves the fetchers of the others. Its methods are safe for concurrent use.
 type Fetcher struct {
 	config                         Config
 	receivedBytes, sentBytes       atomic.Uint64
+	filledBytes                    atomic.Uint64
 	receivedAnswers, servedAnswers answerBudget
 	requests                       fillRequests
 	// filledLogs maps each log whose pieces are open to a channel that is closed afterwards.
@@ -119,7 +124,7 @@ func New(config Config) *Fetcher {
 
 // Stats returns the current counters.
 func (f *Fetcher) Stats() Stats {
-	return Stats{ReceivedBytes: f.receivedBytes.Load(), SentBytes: f.sentBytes.Load()}
+	return Stats{ReceivedBytes: f.receivedBytes.Load(), SentBytes: f.sentBytes.Load(), FilledBytes: f.filledBytes.Load()}
 }
 
 // findPlacement returns no replicas while a node may not know the requests.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -161,7 +162,7 @@ func (f *Fetcher) openLastPiece(ctx context.Context, log ids.LogID, placement Pl
 func (f *Fetcher) fetchPiece(ctx context.Context, log ids.LogID, placement Placement, piece *engine.Piece) error {
 	for piece.Position() != piece.Extent().End {
 		startByte := piece.Position().Byte
-		err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) error { return next.advancePiece(log, piece) })
+		err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) error { return next.advancePiece(log, piece, &f.filledBytes) })
 		if piece.Position().Byte <= startByte {
 			return errors.Join(err, fmt.Errorf("log=%d: no source has sent frames from byte %d", log, startByte))
 		}
@@ -169,7 +170,7 @@ func (f *Fetcher) fetchPiece(ctx context.Context, log ids.LogID, placement Place
 	return nil
 }
 
-func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece) error {
+func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece, filledBytes *atomic.Uint64) error {
 	remainder := store.Extent{Start: piece.Position(), End: piece.Extent().End}
 	if remainder.Start == remainder.End {
 		return nil // The previous source has failed after its last chunk.
@@ -183,6 +184,7 @@ func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece) error {
 	}
 	startTime := time.Now()
 	err := a.FetchFrames(a.ctx, log, remainder, iosched.Snapshot, func(chunk store.Chunk) error {
+		filledBytes.Add(uint64(len(chunk.Frames)))
 		// A chunk that has arrived is stored even after a cancellation.
 		if err := piece.Import(context.WithoutCancel(a.ctx), chunk); err != nil || a.claim == nil {
 			return err

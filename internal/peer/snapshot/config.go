@@ -46,6 +46,8 @@ type Config struct {
 	GetMoveRateLimit func() float64
 	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
 	EncodeNewerCatalog func(historyID, version uint64) []byte
+	// SegmentBytes is the node's size of segments, or 0 for the default.
+	SegmentBytes uint64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

@@ -3,6 +3,7 @@ package snapshot
 // This file has both sides of a pull that may end with a tail: a checkpoint without the frames before it.
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -14,8 +15,9 @@ import (
 )
 
 const (
-	// minSkippedBytes is the smallest missing range. Copying less costs the disk no more than the syncs of a range.
-	minSkippedBytes = 512 << 10
+	// A missing range is at least a segment's size divided by minSkipDivisor. With the default size, copying less costs the
+	// disk no more than the syncs of a range.
+	minSkipDivisor = 128
 	// maxTailKeys keeps a tail within one frame of the transport.
 	maxTailKeys = transport.MaxFrameBytes / 2 / sequencer.EncodedKeyBytes
 )
@@ -81,6 +83,7 @@ func (m *Manager) serveTail(stream *transport.Stream, body []byte) error {
 
 // shouldSkip reports whether the pull is to end with a tail, if the stream ends at endByte.
 func (p *servedPull) shouldSkip(endByte uint64) bool {
+	minSkippedBytes := cmp.Or(p.manager.config.SegmentBytes, sequencer.DefaultSegmentBytes) / minSkipDivisor
 	return p.allowsTail && endByte >= max(p.position.Byte, p.tailRequest.AcknowledgedByte)+minSkippedBytes
 }
 

@@ -56,7 +56,7 @@ func TestTailSkipsOnlyALargeRangeAfterTheAcknowledgedRecords(t *testing.T) {
 			require.Len(t, missing, 1)
 			keptByte := max(test.acknowledgedByte, appliedBytes)
 			require.GreaterOrEqual(t, missing[0].Start.Byte, keptByte)
-			require.Less(t, missing[0].Start.Byte, keptByte+minSkippedBytes)
+			require.Less(t, missing[0].Start.Byte, keptByte+sequencer.DefaultSegmentBytes/minSkipDivisor)
 			require.Equal(t, missing[0].Start.Byte-appliedBytes, receiver.Stats().ReceivedBytes)
 		})
 	}

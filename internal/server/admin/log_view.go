@@ -37,6 +37,7 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 			})
 			continue
 		}
+		status.IsOnLoan = log.IsOnLoan(id)
 		view.replicas = append(view.replicas, status)
 		if fromMilliseconds(v.nodes[id.Node()].GetFsyncDelayMs()) >= weirv1.DefaultAppendTimeout {
 			view.hungNodes = append(view.hungNodes, status.Node)
@@ -158,10 +159,15 @@ func (v *logView) describeProblem() string {
 		switch {
 		case status.State != string(replica.StateReplicating):
 			details = append(details, fmt.Sprintf("the replica on %s is %s", status.Node, status.State))
+		case status.Role == string(replica.RoleLearner) && v.isHolder(status):
+			details = append(details, fmt.Sprintf("the replica on %s keeps its records until every voter has them", status.Node))
 		case status.Role == string(replica.RoleLearner):
 			details = append(details, fmt.Sprintf("the replica on %s does not vote yet", status.Node))
 		case v.leader != nil && !v.isFollowing(status):
 			details = append(details, fmt.Sprintf("the replica on %s does not follow the leader", status.Node))
+		}
+		if status.LacksHistory {
+			details = append(details, describeMissingHistory(status))
 		}
 		if status.HasDamage {
 			details = append(details, fmt.Sprintf("the replica on %s has damaged records", status.Node))
@@ -179,8 +185,12 @@ func (v *logView) describeProblem() string {
 		summary = "no spare replica"
 	case v.isDegraded():
 		summary = fmt.Sprintf("%d of %d voters are replicating", v.countReplicas(v.isFollowing), v.log.ReplicaCount)
+	case v.log.HasLoan():
+		summary = "a replica is on loan"
 	case v.log.Moving || len(v.log.Voters) != v.log.ReplicaCount:
 		summary = "replicas are moving"
+	case v.lacksHistory():
+		summary = "history is being fetched"
 	case v.hasDamage():
 		summary = "a repair has failed"
 	default:

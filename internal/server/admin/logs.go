@@ -462,7 +462,7 @@ func (s *Service) DescribeLog(
 		Settings: describeSettings(log.Settings, local.state.GetInheritedLimits(log), cmp.Or(view.leader, view.newest).GetLimits()),
 		Leader:   view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
 		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
-		UploadedOffset: view.newest.GetUploadedOffset(),
+		UploadedOffset: view.newest.GetUploadedOffset(), HasSpare: view.hasSpare(), MinHistoryCopies: view.countHistoryCopies(),
 	}
 	if !local.isConfirmed {
 		response.CatalogUnconfirmed = true

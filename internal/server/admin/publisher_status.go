@@ -54,7 +54,7 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 			entry.health = logUnavailable
 		case entry.missedCount > 0:
 			entry.health = logFailing
-		case view.lacksSpare() || view.isDegraded() || view.hasDamage():
+		case view.lacksSpare() || view.isDegraded() || view.hasDamage() || view.lacksHistory():
 			entry.health = logDegraded
 		case view.countReplicas(b.isApplyLagging) > 0:
 			entry.health = logLagging
@@ -118,6 +118,8 @@ func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
 		status := &weirv1.LogStatus{
 			Name: entry.view.log.Name, Health: entry.health.String(), Leader: entry.view.leader.GetNode(),
 			MissedPerSecond: computeRate(entry.missedCount), Problem: entry.view.describeProblem(),
+			HasSpare: entry.view.hasSpare(), MinHistoryCopies: entry.view.countHistoryCopies(),
+			MissingHistoryBytes: entry.view.sumMissingHistoryBytes(),
 		}
 		if entry.view.isAvailable() && entry.view.countReplicas(b.canWrite) < entry.view.getQuorumSize() {
 			status.Problem = "unavailable: too many replicas are on full or hung disks"

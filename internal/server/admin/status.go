@@ -139,6 +139,7 @@ type statusBuilder struct {
 	response                                                     *weirv1.GetStatusResponse
 	findings                                                     map[ids.NodeID]*nodeFindings
 	diverged, unavailable, unwritable, noSpare, degraded, moving logList
+	history                                                      historyFindings
 	deleting, stalled                                            logList
 }
 
@@ -177,6 +178,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare,
 		"have no spare replica: one more failure stops them until a replica has recovered")
 	b.addLogProblem(severityWarning, "under-replicated", b.degraded, "have a spare replica, but fewer than they should")
+	b.addHistory()
 	b.addLogProblem(severityInfo, "deleting", b.deleting,
 		"are being deleted, and wait for their nodes to confirm it; 'weir log delete --force' does not wait")
 	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
@@ -213,10 +215,11 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 		b.noSpare.add(view)
 	case view.isDegraded():
 		b.degraded.add(view)
-	case view.hasDamage():
-		b.response.DegradedLogCount += view.logCount // diagnoseNode adds the problem.
+	case view.hasDamage() || view.lacksHistory():
+		b.response.DegradedLogCount += view.logCount // diagnoseNode or addHistory adds the problem.
 	}
-	if view.log.Moving {
+	b.history.addLog(view)
+	if view.log.Moving && !view.log.HasLoan() {
 		b.moving.add(view)
 	}
 	for _, status := range view.replicas {

@@ -63,6 +63,7 @@ var actions = []action{
 	{"restore-cluster", 1, (*scenario).restoreCluster},
 	{"revoke-token", 3, (*scenario).revokeToken},
 	{"lasting-fault", 4, (*scenario).injectLastingFault},
+	{"lend-replica", 3, (*scenario).lendReplica},
 	{"check-progress", 4, (*scenario).checkProgress},
 	{"fill-disks", 2, (*scenario).fillDisks},
 	{"fail-disk-operations", 2, (*scenario).failDiskOperations},

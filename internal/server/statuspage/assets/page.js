@@ -58,7 +58,8 @@ function showStatus(status, logSearch) {
   showError("");
   findElement("#summary").textContent =
     `${formatCount(status.logCount)} logs, ${formatCount(status.degradedLogCount)} degraded, ` +
-    `${formatCount(status.unavailableLogCount)} unavailable · catalog leader ${status.catalogLeader || "none"} · ` +
+    `${formatCount(status.unavailableLogCount)} unavailable, ${formatCount(status.noSpareLogCount)} without a spare · ` +
+    `catalog leader ${status.catalogLeader || "none"} · ` +
     `cluster ${status.clusterId} · updated ${new Date().toLocaleTimeString()}`;
   Object.assign(report, { hidden: false, className: "" });
   renderTables(status, logSearch);

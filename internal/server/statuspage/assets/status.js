@@ -8,6 +8,7 @@
  * @property {number} logCount
  * @property {number} degradedLogCount
  * @property {number} unavailableLogCount
+ * @property {number} noSpareLogCount
  * @property {NodeStatus[]} nodes
  * @property {Problem[]} problems
  * @property {Recovery[]} recoveries
@@ -25,6 +26,9 @@
  * @property {string[]} nodes
  * @property {string} lagBytes
  * @property {boolean} isLagUnknown
+ * @property {boolean} hasSpare
+ * @property {number} minHistoryCopies
+ * @property {string} missingHistoryBytes
  * @property {string} problem
  */
 

@@ -1,0 +1,208 @@
+package seeded
+
+// This file draws overlapping faults during a loan and the fetch of history, and checks H1 to H3 on the disks meanwhile.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/timer"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
+)
+
+const (
+	// loanTime is enough for the controller to notice an absent node, wait for it, and lend a replica.
+	loanTime = 17 * time.Second
+	// missingSalt is in the name of the empty file of a missing range.
+	missingSalt       = originBits + 1
+	copyCheckInterval = 250 * time.Millisecond
+)
+
+// lendReplica takes a node of a log away for longer than a restart. No fault of this action destroys data.
+func (s *scenario) lendReplica() {
+	s.restoreHealth()
+	log := s.drawLog()
+	description := s.describeSettledLog(log)
+	if limits := description.Settings; limits.GetRetentionBytes()+limits.GetRetentionMs() == 0 {
+		defer s.startCopyChecks(ids.LogID(description.Id))()
+	}
+	takeAway := func(node *virtual.Node) {
+		drawElement(s.random, node.Kill, node.LosePower, func() { s.freezeNode(node) }, func() { s.hangDisk(node) })()
+	}
+	replicas := s.shuffleNodes(s.ListReplicas(description))
+	takeAway(replicas[0])
+	s.sleepBetween(loanTime-5*time.Second, loanTime)
+	for range 3 {
+		drawElement(s.random,
+			func() { takeAway(drawElement(s.random, replicas...)) }, func() { s.moveReplicaOfLog(log) },
+			s.healFaults, s.restartNode, s.crashNode, s.partitionNodes, s.slowDisk, s.transferLeader, s.changeReplicaCount,
+		)()
+		s.sleepBetween(0, drawElement(s.random, time.Second, time.Second, loanTime))
+	}
+	s.checkProgress()
+	s.restoreHealth()
+	s.describeSettledLog(log)
+}
+
+// startCopyChecks checks the disks of the members until the returned function is called.
+func (s *scenario) startCopyChecks(log ids.LogID) (stop func()) {
+	checker := &copyChecker{log: log, nodes: slices.Clone(s.members), holders: map[tailReplica][]*virtual.Node{}}
+	ctx, cancel := context.WithCancel(s.t.Context())
+	result := make(chan error)
+	go func() {
+		var err error
+		for err == nil && timer.Wait(ctx, copyCheckInterval) {
+			err = checker.checkCopies()
+		}
+		result <- err
+	}()
+	return func() {
+		cancel()
+		require.NoError(s.t, <-result)
+		s.t.Logf("tailCheckCount=%d", checker.tailCheckCount)
+	}
+}
+
+// offsetRange is the offsets from start up to, and not including, end.
+type offsetRange struct{ start, end uint64 }
+
+// storeLayout is what the names of a store's files say.
+type storeLayout struct {
+	// firstOffset is math.MaxUint64 without a file.
+	firstOffset uint64
+	missing     []offsetRange
+}
+
+func readStoreLayout(nodeDisk *disk.Disk, log ids.LogID) storeLayout {
+	files := slices.DeleteFunc(listSegmentFiles(nodeDisk), func(file storeFile) bool { return file.log != log })
+	layout := storeLayout{firstOffset: math.MaxUint64}
+	for index, file := range files {
+		layout.firstOffset = min(layout.firstOffset, file.startOffset)
+		if file.salt == missingSalt && index+1 < len(files) && files[index+1].startOffset > file.startOffset {
+			layout.missing = append(layout.missing, offsetRange{file.startOffset, files[index+1].startOffset})
+		}
+	}
+	return layout
+}
+
+func (l storeLayout) isMissing(offset uint64) bool {
+	return slices.ContainsFunc(l.missing, func(r offsetRange) bool { return r.start <= offset && offset < r.end })
+}
+
+// tailReplica is a voter that has never had the log's first record.
+type tailReplica struct {
+	id          ids.ReplicaID
+	firstOffset uint64
+}
+
+// copyChecker checks one log, whose retention removes nothing, from what a power loss would leave of the WALs.
+type copyChecker struct {
+	log   ids.LogID
+	nodes []*virtual.Node
+	// holders has the members that had the first record while a tailReplica voted.
+	holders        map[tailReplica][]*virtual.Node
+	tailCheckCount int
+}
+
+func (c *copyChecker) checkCopies() error {
+	layouts := map[*virtual.Node]storeLayout{}
+	hasTail := false
+	for _, node := range c.nodes {
+		layouts[node] = readStoreLayout(node.Disk, c.log)
+		hasTail = hasTail || len(layouts[node].missing) > 0
+	}
+	if !hasTail {
+		clear(c.holders)
+		return nil
+	}
+	c.tailCheckCount++
+	configuration, hosts, err := c.readConfiguration()
+	if err != nil {
+		return err
+	}
+	former := maps.Clone(c.holders)
+	clear(c.holders)
+	for _, voter := range configuration.Voters {
+		layout := layouts[hosts[voter]]
+		for _, missing := range layout.missing {
+			if !configuration.LeaveJoint().HasQuorum(func(id ids.ReplicaID) bool { return !layouts[hosts[id]].isMissing(missing.start) }) {
+				return fmt.Errorf("H1, H2: offset=%d is missing on a majority of voters=%v", missing.start, configuration.Voters)
+			}
+		}
+		if !layout.isMissing(layout.firstOffset) {
+			continue
+		}
+		tail := tailReplica{voter, layout.firstOffset}
+		hasRecord := func(node *virtual.Node) bool {
+			return node != nil && layouts[node].firstOffset <= tail.firstOffset && !layouts[node].isMissing(tail.firstOffset)
+		}
+		for _, holder := range former[tail] {
+			if !hasRecord(holder) {
+				return fmt.Errorf("H3: %s has deleted offset=%d, which voter=%v lacks", holder.Name, tail.firstOffset, voter)
+			}
+		}
+		c.holders[tail] = former[tail]
+		for _, member := range configuration.Members() {
+			if node := hosts[member]; hasRecord(node) && !slices.Contains(c.holders[tail], node) {
+				c.holders[tail] = append(c.holders[tail], node)
+			}
+		}
+	}
+	return nil
+}
+
+// readConfiguration returns the configuration of the most up-to-date log, and the node of each replica that has one.
+func (c *copyChecker) readConfiguration() (newest raft.Configuration, hosts map[ids.ReplicaID]*virtual.Node, err error) {
+	hosts = map[ids.ReplicaID]*virtual.Node{}
+	var newestEnd raft.Position
+	for _, node := range c.nodes {
+		state, err := readLogState(node.Disk, c.log)
+		if err != nil {
+			return newest, nil, fmt.Errorf("read the WAL of %s: %w", node.Name, err)
+		}
+		if state == nil {
+			continue
+		}
+		hosts[state.Replica] = node
+		saved, _ := checkpoint.Decode(state.Checkpoint) // A replica without one has the configuration in its entries.
+		end, configuration := raft.Position{Term: saved.Term, Index: saved.Index}, saved.Configuration
+		for _, entry := range state.Entries {
+			end = raft.Position{Term: entry.Term, Index: entry.Index}
+			if entry.Kind == raft.EntryConfig {
+				configuration, _, _ = raft.DecodeConfiguration(entry.Data)
+			}
+		}
+		if end.Reaches(newestEnd) {
+			newestEnd, newest = end, configuration
+		}
+	}
+	return newest, hosts, nil
+}
+
+// readLogState returns nil if the WAL has no replica of log.
+func readLogState(nodeDisk *disk.Disk, log ids.LogID) (*wal.LogState, error) {
+	clone := nodeDisk.Clone()
+	for _, path := range clone.ListFiles(virtual.DataDirectory) {
+		if filepath.Base(filepath.Dir(path)) != "wal" {
+			continue
+		}
+		opened, recovered, err := wal.Open(wal.Options{FS: clone.Files(), Directory: filepath.Dir(path)})
+		if err != nil {
+			return nil, err
+		}
+		return recovered.Logs[log], opened.Close()
+	}
+	return nil, nil
+}
