@@ -59,17 +59,17 @@ type Identity struct {
 
 // Settings holds the settings that the nodes of a cluster can have in common.
 type Settings struct {
-	Zone                string
-	BacklogLimitBytes   ByteSize
-	BacklogLimitEntries int
-	MemoryLimit         ByteSize
-	MaxAppendBytes      ByteSize
-	SegmentBytes        ByteSize
-	RepairAfter         time.Duration
-	ShutdownTimeout     time.Duration
-	ThrottleWriters     bool
-	FaultInjection      bool
-	LogLevel            slog.Level
+	Zone                   string
+	BacklogLimitBytes      ByteSize
+	BacklogLimitEntries    int
+	MemoryLimit            ByteSize
+	MaxAppendBytes         ByteSize
+	SegmentBytes           ByteSize
+	LendAfter, RepairAfter time.Duration
+	ShutdownTimeout        time.Duration
+	ThrottleWriters        bool
+	FaultInjection         bool
+	LogLevel               slog.Level
 }
 
 // NewFlagSet returns the flags that set n, and sets n to the defaults.
@@ -113,6 +113,8 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.Var(&s.MaxAppendBytes, "max-append-bytes",
 		"largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
 	flags.Var(&s.SegmentBytes, "segment-bytes", "size at which the logs that the node leads seal a segment (64KiB to 1GiB)")
+	flags.DurationVar(&s.LendAfter, "lend-after", 10*time.Second,
+		"how long a node may be unable to vote before its logs get a spare replica elsewhere, which copies no history")
 	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute,
 		"time after which the replicas of an unreachable node are replaced")
 	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second,
@@ -151,6 +153,9 @@ func (s *Settings) Validate() error {
 	if s.SegmentBytes < sequencer.MinSegmentBytes || s.SegmentBytes > maxSegmentBytes {
 		errs = append(errs, fmt.Errorf("segment-bytes=%v must be between %v and %v",
 			s.SegmentBytes, ByteSize(sequencer.MinSegmentBytes), maxSegmentBytes))
+	}
+	if s.LendAfter <= 0 {
+		errs = append(errs, fmt.Errorf("lend-after=%v must be positive", s.LendAfter))
 	}
 	if s.RepairAfter <= 0 {
 		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))

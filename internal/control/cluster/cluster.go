@@ -47,6 +47,8 @@ type Config struct {
 	Join []string
 	// LookupHost returns the addresses of a host in Join. If it is nil, each host is dialed by its name.
 	LookupHost func(ctx context.Context, host string) ([]string, error)
+	// LendAfter is how long a node may be absent before its logs get replicas on loan. Zero selects the default.
+	LendAfter time.Duration
 	// RepairAfter is how long a node may be unreachable before its replicas are replaced.
 	RepairAfter time.Duration
 	// TrustsVersion1Directory is the argument isTrusted of migrate.ConvertDirectory.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -94,7 +95,8 @@ func (s *session) waitForNextRound(ctx context.Context, state *catalog.State, ch
 // this node, just when they may have lost a replica.
 func (s *session) startController(ctx context.Context, state *catalog.State) *activeController {
 	active := &activeController{
-		Controller: controller.New(s.config.RepairAfter), startTime: time.Now(), historyID: state.HistoryID(),
+		Controller: controller.New(cmp.Or(s.config.LendAfter, controller.DefaultLendAfter), s.config.RepairAfter),
+		startTime:  time.Now(), historyID: state.HistoryID(),
 		logFailure: rate.Sometimes{Interval: failureLogInterval},
 	}
 	active.Yield = func() { active.yield(ctx) }

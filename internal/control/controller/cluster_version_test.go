@@ -24,7 +24,7 @@ func TestClusterVersionRisesWhenAllNodesSupportItInOneRound(t *testing.T) {
 	})
 	released := &clusterv1.ReconcileLeadersResponse{MaxClusterVersion: uint32(ids.ClusterVersion3)}
 	upgraded := &clusterv1.ReconcileLeadersResponse{MaxClusterVersion: uint32(ids.ClusterVersion4)}
-	controller := New(time.Minute)
+	controller := New(DefaultLendAfter, time.Minute)
 	for _, reports := range []Reports{
 		{1: upgraded, 3: released, 4: upgraded},
 		{1: upgraded, 3: upgraded},

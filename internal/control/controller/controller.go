@@ -26,8 +26,8 @@ type Controller struct {
 	// Yield, if not nil, is called between short parts of the computation, so that the caller can pause it.
 	Yield func()
 
-	repairAfter time.Duration
-	hasRunRound bool
+	lendAfter, repairAfter time.Duration
+	hasRunRound            bool
 	// state is the catalog of the last round. nodes has its nodes in ID order.
 	state *catalog.State
 	nodes []*nodeHistory
@@ -46,10 +46,11 @@ type Controller struct {
 	balancingLeaders  bool
 }
 
-// New returns a controller that replaces the replicas of a node that is unreachable for repairAfter.
-func New(repairAfter time.Duration) *Controller {
+// New returns a controller that lends replicas for those of a node that is absent for lendAfter, and replaces them after
+// repairAfter.
+func New(lendAfter, repairAfter time.Duration) *Controller {
 	return &Controller{
-		repairAfter: repairAfter, state: &catalog.State{},
+		lendAfter: lendAfter, repairAfter: repairAfter, state: &catalog.State{},
 		awakeLogs: map[ids.LogID]*logHistory{}, dormantLogs: map[ids.LogID]dormantLog{},
 	}
 }

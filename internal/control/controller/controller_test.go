@@ -151,7 +151,7 @@ func TestDecommissioningSurvivesChangesOfController(t *testing.T) {
 	m := newModel(t, 4, 1, 2000)
 	m.setNodeState(1, catalog.NodeDecommissioning)
 	for range 10 {
-		m.controller = New(testRepairAfter)
+		m.controller = New(DefaultLendAfter, testRepairAfter)
 		m.run(time.Second)
 		require.LessOrEqual(t, m.moveCount, 3*maxRepairsPerNode)
 	}
@@ -168,7 +168,7 @@ func TestNewControllerKeepsAnUnreachableNodeWithArchives(t *testing.T) {
 	m.run(2 * time.Second)
 	require.Zero(t, m.countReplicas(1))
 	require.NotNil(t, m.state.Node(1))
-	m.controller = New(testRepairAfter)
+	m.controller = New(DefaultLendAfter, testRepairAfter)
 	m.run(2 * time.Second)
 	require.NotNil(t, m.state.Node(1))
 	m.run(testRepairAfter)

@@ -16,7 +16,7 @@ import (
 func TestWorkOfARoundDoesNotGrowWithIdleLogs(t *testing.T) {
 	countSteps := func(logCount int) int {
 		state, reports := newSettledCluster(logCount)
-		c := New(testRepairAfter)
+		c := New(DefaultLendAfter, testRepairAfter)
 		for id, report := range reports {
 			c.RecordFirstReport(0, state, id, report)
 			require.LessOrEqual(t, len(c.awakeLogs), 1)
@@ -67,7 +67,7 @@ func TestIncrementalReportsEqualCompleteOnes(t *testing.T) {
 	state, _ := newSettledCluster(8)
 	// The nodes learn of a log before the controller does.
 	newest := catalog.NewLog(state.NextLogID, "", state.NodeIDs())
-	c := New(time.Hour)
+	c := New(DefaultLendAfter, time.Hour)
 	baselines := map[ids.NodeID]*ReportBaseline{}
 	ledLogs := map[ids.NodeID]map[ids.LogID]*clusterv1.LeaderReport{1: {}, 2: {}, 3: {}}
 	dormantCount := 0
@@ -87,7 +87,7 @@ func TestIncrementalReportsEqualCompleteOnes(t *testing.T) {
 			newest.ID++
 		}
 		if round%170 == 0 {
-			c = New(time.Hour)
+			c = New(DefaultLendAfter, time.Hour)
 		}
 
 		reports := Reports{}
@@ -137,7 +137,7 @@ func TestChangeOfANodeWakesAllItsLogs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			state, reports := newSettledCluster(10)
-			c := New(testRepairAfter)
+			c := New(DefaultLendAfter, testRepairAfter)
 			c.PlanRound(0, state, reports)
 			require.Len(t, c.dormantLogs, 9)
 			for id := range reports {

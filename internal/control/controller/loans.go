@@ -11,13 +11,12 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-const (
-	// loanDelay is how long a node must be unhealthy before its logs get a loan. A restart is shorter.
-	loanDelay = 10 * time.Second
-	// The survivors cannot be expected to carry the load of 1/massLossDivisor of the nodes, if those are at least
-	// minMassLossCount.
-	massLossDivisor, minMassLossCount = 4, 3
-)
+// DefaultLendAfter exceeds the duration of a restart.
+const DefaultLendAfter = 10 * time.Second
+
+// The survivors cannot be expected to carry the load of 1/massLossDivisor of the nodes, if those are at least
+// minMassLossCount.
+const massLossDivisor, minMassLossCount = 4, 3
 
 // getAbsence returns for how long the node has not been reachable and healthy.
 func (r *round) getAbsence(node *nodeHistory) time.Duration {
@@ -35,7 +34,7 @@ func (r *round) isAbsent(log *logHistory, replica ids.ReplicaID) bool {
 		return !node.isHealthy || r.now-node.recoveredAt < node.holdDown
 	}
 	isUnusable := slices.Contains(log.report.UnusableReplicas, uint64(replica))
-	return node.isLost || (isUnusable && r.getAbsence(node) >= loanDelay)
+	return node.isLost || (isUnusable && r.getAbsence(node) >= min(r.lendAfter, r.repairAfter))
 }
 
 // isOverdue reports whether the node of an absent replica is no longer expected to return.

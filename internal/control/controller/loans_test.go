@@ -12,7 +12,7 @@ import (
 )
 
 // loanTime is long enough for a loan to be established.
-const loanTime = loanDelay + 4*time.Second
+const loanTime = DefaultLendAfter + 4*time.Second
 
 func newLoanModel(t *testing.T, nodeCount, zoneCount int) *model {
 	m := newModel(t, nodeCount, zoneCount, 10*nodeCount)
@@ -40,7 +40,7 @@ func (m *model) listVoters() (voters [][]ids.ReplicaID) {
 func TestRestartCausesNoLoan(t *testing.T) {
 	m := newLoanModel(t, 9, 3)
 	m.down[9] = true
-	m.run(loanDelay - time.Second)
+	m.run(DefaultLendAfter - time.Second)
 	require.Zero(t, m.moveCount)
 }
 
@@ -107,7 +107,7 @@ func TestLoanBecomesPermanentOnlyWithTheHistory(t *testing.T) {
 
 func TestSecondLossStartsTheFetchAndThenAnotherLoan(t *testing.T) {
 	m := newLoanModel(t, 9, 3)
-	m.controller = New(time.Hour)
+	m.controller = New(DefaultLendAfter, time.Hour)
 	log := m.state.Logs()[0]
 	m.down[log.Voters[0].Node()] = true
 	m.run(loanTime)
@@ -122,7 +122,7 @@ func TestSecondLossStartsTheFetchAndThenAnotherLoan(t *testing.T) {
 
 func TestLostReplicaOnLoanIsReplaced(t *testing.T) {
 	m := newLoanModel(t, 12, 3)
-	m.controller = New(time.Hour)
+	m.controller = New(DefaultLendAfter, time.Hour)
 	log := m.state.Logs()[0]
 	m.down[log.Voters[0].Node()] = true
 	m.run(loanTime)

@@ -59,7 +59,7 @@ type model struct {
 
 func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 	m := &model{
-		t: t, controller: New(testRepairAfter), logs: map[ids.LogID]*modelLog{},
+		t: t, controller: New(DefaultLendAfter, testRepairAfter), logs: map[ids.LogID]*modelLog{},
 		state: catalog.NewState("cluster", catalog.Node{Name: "n1", Zone: "0"}),
 		down:  map[ids.NodeID]bool{}, slow: map[ids.NodeID]bool{}, hung: map[ids.NodeID]bool{},
 		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{}, baselines: map[ids.NodeID]*ReportBaseline{},

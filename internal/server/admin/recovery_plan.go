@@ -94,7 +94,26 @@ func (s *Service) planRecovery(
 	if err := s.completeHistory(ctx, plan); err != nil {
 		return nil, err
 	}
+	plan.preferWholeHistory(candidates)
+	survivor = plan.Survivor.Node()
 	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
+}
+
+// preferWholeHistory replaces a survivor that still lacks its first records by the best of the nodes that lack none, if that
+// loses no later record.
+func (p *recoveryPlan) preferWholeHistory(nodes []ids.NodeID) {
+	isIncomplete := func(id ids.NodeID) bool { return p.offsets[id].GetUnverifiedFirstOffset() > 0 }
+	if !isIncomplete(p.Survivor.Node()) {
+		return
+	}
+	whole := maps.Clone(p.offsets)
+	maps.DeleteFunc(whole, func(id ids.NodeID, _ *clusterv1.FindStoredOffsetResponse) bool { return isIncomplete(id) })
+	other := *p
+	other.chooseLongestHistory(slices.DeleteFunc(slices.Clone(nodes), isIncomplete), whole)
+	other.endOffset = findEndOffset(whole[other.Survivor.Node()])
+	if other.Survivor != 0 && other.endOffset >= p.endOffset {
+		*p = other
+	}
 }
 
 // completeHistory lets a survivor that has taken a tail fetch the earlier records, and updates its first offset in plan.
