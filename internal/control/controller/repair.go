@@ -47,8 +47,9 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 		return hasChanged
 	}
 	target := p.chooseTarget(log)
-	// A leader that acted on an older target can leave a configuration that differs from the catalog.
-	if target == nil && !log.Moving && !settled && len(settledVoters) > 0 {
+	// A leader that acted on an older target can leave a configuration that differs from the catalog, and so can a
+	// recovery of the catalog.
+	if target == nil && !log.Moving && !settled && len(settledVoters)+len(log.report.Learners) > 0 {
 		target = log.VoterNodes()
 	}
 	return target != nil && p.startMove(log, target, maxRepairsPerNode)

@@ -61,7 +61,7 @@ func TestOneOfTwoRecoveredCatalogsReplacesTheOther(t *testing.T) {
 
 func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 	t.Parallel()
-	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
+	runFixture(t, withoutLoans(virtual.Options{NodeCount: 6}), func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		others := f.ListOthers(replicas...)
 		// One of the six nodes has no replica of the catalog.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -33,6 +34,18 @@ type fixture struct {
 }
 
 // runFixture calls test with a cluster whose testLog has the record "shared" on each of three replicas.
+// withoutLoans is for a test that needs a node to stay a voter while it is absent, as it does where no other node has room.
+func withoutLoans(options virtual.Options) virtual.Options {
+	configure := options.Configure
+	options.Configure = func(settings *config.Node) {
+		settings.LendAfter = settings.RepairAfter
+		if configure != nil {
+			configure(settings)
+		}
+	}
+	return options
+}
+
 func runFixture(t *testing.T, options virtual.Options, test func(*testing.T, fixture)) {
 	runFixtureWithSettings(t, options, nil, test)
 }

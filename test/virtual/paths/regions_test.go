@@ -72,7 +72,7 @@ func TestUnequallyDistantRegionsAreHealthyAndForwardCalls(t *testing.T) {
 	}
 	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, testLog)
-		time.Sleep(5 * time.Second)
+		time.Sleep(30 * time.Second) // The first balancing moves have ended by then.
 		status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Equal(t, "healthy", status.Health, status.Problems)
