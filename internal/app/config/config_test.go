@@ -30,7 +30,7 @@ func TestDefaults(t *testing.T) {
 	require.Equal(t, "127.0.0.1:7400", settings.Address)
 	require.Equal(t, Settings{
 		BacklogLimitBytes: 64 * MiB, BacklogLimitEntries: 100_000, MemoryLimit: 4 * GiB, MaxAppendBytes: MiB, SegmentBytes: 64 * MiB,
-		RepairAfter: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
+		LendAfter: 10 * time.Second, RepairAfter: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
 	}, settings.Settings)
 }
 

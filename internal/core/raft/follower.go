@@ -113,10 +113,12 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 	f.queryDeadline = never
 	f.isQuerySent = false
 	f.leaderCommit = max(f.leaderCommit, m.Commit)
-	if m.Type == MessageAppend {
+	switch m.Type {
+	case MessageAppend:
 		r.handleAppend(m)
-	} else if m.Type == MessageCommit {
+	case MessageCommit:
 		r.verifyEntries(m.position())
+	default:
 	}
 	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
 

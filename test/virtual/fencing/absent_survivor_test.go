@@ -41,7 +41,7 @@ func TestInterruptedRecoveryIsRepeatableAfterARecoveryOfTheCatalog(t *testing.T)
 
 func TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryOfTheCatalog(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 7}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
 		survivor, laterDisk := f.recoverFromEarlierCopy()
 		catalogHosts := f.ListOthers(append(f.ListOthers(f.FindReplicas(catalogLog)...), survivor)...)
 		survivor.Kill()

@@ -61,7 +61,7 @@ func TestOneOfTwoRecoveredCatalogsReplacesTheOther(t *testing.T) {
 
 func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 6}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 6}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		others := f.ListOthers(replicas...)
 		// One of the six nodes has no replica of the catalog.
@@ -88,6 +88,21 @@ func TestReplicasDeletedInTheReplacedHistoryDoNotStartEmpty(t *testing.T) {
 		values, err := f.readValues(replicas[0], testLog)
 		require.NoError(t, err)
 		require.Equal(t, []string{"shared"}, values)
+	})
+}
+
+func TestLoanOfAReplacedCatalogIsUndone(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{Configure: enableLoans}, func(_ *testing.T, f fixture) {
+		added := f.AddNode()
+		f.isolateAndRecover(f.Nodes[0], catalogLog)
+		added.Start()
+		time.Sleep(time.Minute)
+		f.appendValues(added, testLog, "during the loan")
+		f.healPartition()
+		time.Sleep(healTime)
+		f.deleteArchives()
+		f.requireValues(testLog, "shared", "during the loan")
 	})
 }
 

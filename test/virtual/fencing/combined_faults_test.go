@@ -82,7 +82,7 @@ func TestDisksThatReturnAfterARecoveryAreArchived(t *testing.T) {
 
 func TestLeaderThatMissedARaisedRetentionKeepsTheRecords(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 8}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		f.setRetention(nodes[0], 20*time.Second)
 		f.appendWithoutKey("a")
@@ -150,7 +150,7 @@ func (f fixture) moveReplicas(targets []*virtual.Node) {
 
 func TestPollOfAnOutdatedCatalogDoesNotPermitATrim(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 8}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
 		catalogNodes, nodes := f.separateLogFromCatalog()
 		outdated := catalogNodes[len(catalogNodes)-1]
 		f.setRetention(nodes[0], 40*time.Second)

@@ -24,7 +24,7 @@ func (f fixture) damageStores(node *virtual.Node) {
 
 func TestRecoveryRepairsItsSurvivorFirst(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		f.createLog(f.Nodes[0], "orders", 5)
 		f.appendValues(f.Nodes[0], "orders", "a")
 		time.Sleep(checkpointTime)

@@ -12,7 +12,7 @@ import (
 
 func TestDryRunOutlastsAPowerLoss(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		lagging := replicas[2]
 		time.Sleep(checkpointTime)

@@ -39,7 +39,7 @@ func (f fixture) tearRecordWithAFrame() []*virtual.Node {
 
 func TestPreviewDoesNotCountAFrameInsideATornRecord(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.tearRecordWithAFrame()
 		preview, err := replicas[2].Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog})
 		require.NoError(t, err)
@@ -52,7 +52,7 @@ func TestArchiveDoesNotExportAFrameInsideATornRecord(t *testing.T) {
 	t.Parallel()
 	for survivorIndex, expectedArchives := range map[int][][]string{0: nil, 2: {{"linked"}, {"linked"}}} {
 		t.Run(fmt.Sprintf("survivorIndex=%d", survivorIndex), func(t *testing.T) {
-			runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+			runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 				replicas := f.tearRecordWithAFrame()
 				request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[survivorIndex].Name, Confirm: true}
 				_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)

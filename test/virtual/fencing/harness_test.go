@@ -13,6 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -28,14 +29,16 @@ const (
 	checkpointTime = 15 * time.Second
 )
 
+func enableLoans(settings *config.Node) { settings.LendAfter = controller.DefaultLendAfter }
+
 type fixture struct {
 	*virtual.Cluster
 	t *testing.T
 }
 
 // runFixture calls test with a cluster whose testLog has the record "shared" on each of three replicas.
-// withoutLoans is for a test that needs a node to stay a voter while it is absent, as it does where no other node has room.
-func withoutLoans(options virtual.Options) virtual.Options {
+// An absent node stays a voter, as it does where no other node has room, unless options.Configure calls enableLoans.
+func runFixture(t *testing.T, options virtual.Options, test func(*testing.T, fixture)) {
 	configure := options.Configure
 	options.Configure = func(settings *config.Node) {
 		settings.LendAfter = settings.RepairAfter
@@ -43,10 +46,6 @@ func withoutLoans(options virtual.Options) virtual.Options {
 			configure(settings)
 		}
 	}
-	return options
-}
-
-func runFixture(t *testing.T, options virtual.Options, test func(*testing.T, fixture)) {
 	runFixtureWithSettings(t, options, nil, test)
 }
 

@@ -21,7 +21,7 @@ import (
 // The recovered catalog has the first of three retentions, and a node that has missed the last carries over the second.
 func TestRecoveredCatalogLowersARetentionOnlyByAnUpdate(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		survivor, former, carrier := f.ListOthers(replicas...)[0], replicas[0], replicas[1]
 		f.setRetention(former, time.Minute)

@@ -14,7 +14,7 @@ import (
 
 func TestLeaderThatCannotSaveAFinishedMoveTrims(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 4, Configure: enableFaults}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 4, Configure: enableFaults}, func(t *testing.T, f fixture) {
 		f.appendLargeValue(t)
 		leader, replicas := f.FindLeader(testLog), f.FindReplicas(testLog)
 		source := replicas[(slices.Index(replicas, leader)+1)%len(replicas)]

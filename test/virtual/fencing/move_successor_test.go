@@ -31,7 +31,7 @@ func TestMoveBesideADegradedVoterEnds(t *testing.T) {
 		for appendCount := range 2 {
 			for sourceIndex := range 2 {
 				t.Run(fmt.Sprintf("%s,appendCount=%d,sourceIndex=%d", name, appendCount, sourceIndex), func(t *testing.T) {
-					runFixture(t, withoutLoans(virtual.Options{NodeCount: 4, Configure: enableFaults}), func(_ *testing.T, f fixture) {
+					runFixture(t, virtual.Options{NodeCount: 4, Configure: enableFaults}, func(_ *testing.T, f fixture) {
 						f.appendRepeatedly(testLog, appendCount, 1)
 						degraded := f.FindLeader(testLog)
 						source := f.ListOthers(append(f.ListOthers(f.FindReplicas(testLog)...), degraded)...)[sourceIndex]

@@ -91,7 +91,7 @@ func TestLaterDirectoryOfASurvivorIsArchivedAfterARecoveryThatDropsIt(t *testing
 
 func TestMovesAfterARecoveryLeaveNoArchive(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 7}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
 		survivor, _ := f.recoverFromEarlierCopy()
 		targets := f.ListOthers(f.FindReplicas(testLog)...)[:3]
 		survivor.LosePower()

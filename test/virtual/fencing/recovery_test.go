@@ -185,7 +185,7 @@ func TestRecoveryCountsTheEntriesThatAReplicaHasNotStored(t *testing.T) {
 
 func TestStoresThatARecoveryDoesNotChooseAreArchived(t *testing.T) {
 	t.Parallel()
-	runFixture(t, withoutLoans(virtual.Options{NodeCount: 5}), func(t *testing.T, f fixture) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		replicas[2].Stop()
 		f.appendValues(replicas[0], testLog, "stored")
