@@ -49,6 +49,9 @@ type settings struct {
 	// stepDuration is the time that one row of the output covers.
 	stepDuration  time.Duration
 	idleStepCount int
+	// maxLossStepCount ends the benchmark before the repair does.
+	maxLossStepCount int
+	losesZone        bool
 }
 
 func main() {
@@ -61,6 +64,8 @@ func main() {
 	flag.IntVar(&s.ratePerNode, "rate", 1000, "appends per second and node")
 	flag.DurationVar(&s.stepDuration, "step", 10*time.Second, "time that one row covers")
 	flag.IntVar(&s.idleStepCount, "idle-steps", stepsPerPhase, "number of rows before the load")
+	flag.IntVar(&s.maxLossStepCount, "loss-steps", 30, "most rows after the loss")
+	flag.BoolVar(&s.losesZone, "lose-zone", false, "lose the controller's zone instead of a twentieth of the nodes")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, os.Stdout, s)
@@ -148,7 +153,7 @@ func startModel(ctx context.Context, cluster *devcluster.Cluster, s settings) (*
 		clients[node.Name] = clusterv1.NewClusterServiceClient(connection)
 	}
 	m := &model{
-		cache: catalogsync.NewCache(), baselines: map[ids.NodeID]*controller.ReportBaseline{},
+		cache: catalogsync.NewCache(), lastNodeID: realNodeCount + ids.NodeID(s.nodeCount), baselines: map[ids.NodeID]*controller.ReportBaseline{},
 		lostNodes: map[ids.NodeID]bool{}, leaders: map[ids.LogID]leadership{}, rates: map[ids.LogID]float64{},
 	}
 	m.cache.InstallState(state)

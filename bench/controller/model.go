@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -28,6 +29,8 @@ type model struct {
 	clusterv1.UnimplementedClusterServiceServer
 	cache  *catalogsync.Cache
 	client *catalogsync.Client
+	// lastNodeID is that of the last modelled node.
+	lastNodeID ids.NodeID
 
 	mutex     sync.Mutex
 	baselines map[ids.NodeID]*controller.ReportBaseline
@@ -82,7 +85,7 @@ func (m *model) addNodes(ctx context.Context, server *grpc.Server, count int) er
 // addLogs places count logs on the modelled nodes. Every fifth has five replicas.
 func (m *model) addLogs(ctx context.Context, count int) error {
 	state := m.cache.State()
-	placer := controller.BuildPlacer(state, func(id ids.NodeID) bool { return id > realNodeCount })
+	placer := controller.BuildPlacer(state, m.isModelled)
 	logs := make([]catalog.Log, count)
 	for index := range logs {
 		nodes, err := placer.PlaceLog([]int{3, 3, 3, 3, 5}[index%5])
@@ -116,15 +119,19 @@ func (m *model) startLoad(logs []*catalog.Log, totalRate float64) {
 	}
 }
 
-// loseNodes makes one in every divisor of the modelled nodes silent.
-func (m *model) loseNodes(divisor int) {
+// loseNodes makes the modelled nodes of zone silent or, if zone is empty, one in every lostNodeDivisor.
+func (m *model) loseNodes(zone string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	nodes := m.cache.State().NodeIDs()[realNodeCount:]
-	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(len(nodes))[:len(nodes)/divisor] {
-		m.lostNodes[nodes[index]] = true
+	nodes := m.cache.State().Nodes()[realNodeCount:]
+	for rank, index := range rand.New(rand.NewPCG(1, 2)).Perm(len(nodes)) {
+		m.lostNodes[nodes[index].ID] = nodes[index].Zone == zone || (zone == "" && rank < len(nodes)/lostNodeDivisor)
 	}
+	maps.DeleteFunc(m.lostNodes, func(_ ids.NodeID, isLost bool) bool { return !isLost })
 }
+
+// isModelled reports false for the real nodes, which include the one that joins after the loss.
+func (m *model) isModelled(id ids.NodeID) bool { return id > realNodeCount && id <= m.lastNodeID }
 
 // countUnrepairedLogs counts the logs that have a majority and a replica on a lost node.
 func (m *model) countUnrepairedLogs() int {
@@ -158,7 +165,8 @@ func (m *model) buildReport(node ids.NodeID, log *catalog.Log) *clusterv1.Leader
 	}
 	leader := m.leaders[log.ID]
 	if !slices.Contains(running, uint64(log.ReplicaOn(leader.node))) {
-		leader = leadership{node: ids.ReplicaID(running[0]).Node(), term: leader.term + 1}
+		successor := slices.IndexFunc(running, func(voter uint64) bool { return m.isModelled(ids.ReplicaID(voter).Node()) })
+		leader = leadership{node: ids.ReplicaID(running[successor]).Node(), term: leader.term + 1}
 		m.leaders[log.ID] = leader
 	}
 	if leader.node != node {
@@ -218,7 +226,9 @@ func (m *model) TransferLeaders(
 	defer m.mutex.Unlock()
 	for _, transfer := range request.Transfers {
 		log := ids.LogID(transfer.LogId)
-		m.leaders[log] = leadership{node: ids.NodeID(transfer.NodeId), term: m.leaders[log].term + 1}
+		if target := ids.NodeID(transfer.NodeId); m.isModelled(target) {
+			m.leaders[log] = leadership{node: target, term: m.leaders[log].term + 1}
+		}
 	}
 	return &clusterv1.TransferLeadersResponse{}, nil
 }
@@ -232,7 +242,7 @@ func (m *model) RelayCalls(
 	var nodes []ids.NodeID
 	for id := range request.Calls {
 		// Without an answer, the controller calls the real nodes itself.
-		if id > realNodeCount {
+		if m.isModelled(ids.NodeID(id)) {
 			nodes = append(nodes, ids.NodeID(id))
 		}
 	}

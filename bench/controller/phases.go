@@ -37,9 +37,10 @@ type benchmark struct {
 	cluster *devcluster.Cluster
 	client  *client.Client
 	model   *model
-	// controller led the catalog at the last scrape. lostNode is nil until the first controller is frozen.
-	controller, lostNode *devcluster.Node
-	stepCount            int
+	// nodes are the first real nodes, less the frozen ones. controller led the catalog at the last scrape.
+	nodes      []*devcluster.Node
+	controller *devcluster.Node
+	stepCount  int
 	// loadErr is set before seconds is closed.
 	seconds <-chan loadgen.Statistics
 	loadErr error
@@ -86,6 +87,7 @@ func (b *benchmark) waitForStep() (loadgen.Statistics, error) {
 }
 
 func (b *benchmark) runPhases(ctx context.Context) error {
+	b.nodes = slices.Clone(b.cluster.Nodes)
 	fmt.Fprintln(b.output, "Each pair is the controller's node / the median of the other real nodes.")
 	fmt.Fprintln(b.output, "step phase  missed  p99 ms  max ms  rounds  planning ms    CPU %  resident MiB  unrepaired")
 	stopLoad := b.startLoad(ctx, idleRatePerNode)
@@ -101,17 +103,43 @@ func (b *benchmark) runPhases(ctx context.Context) error {
 	if err := b.runSteps(ctx, "load", stepsPerPhase); err != nil {
 		return err
 	}
-	b.lostNode = b.controller
-	b.model.loseNodes(lostNodeDivisor)
-	defer b.lostNode.Kill()
-	err = b.lostNode.Signal(syscall.SIGSTOP)
+	return b.runLoss(ctx)
+}
+
+// runLoss freezes the controller and other nodes. A real node joins when their repair is due.
+func (b *benchmark) runLoss(ctx context.Context) error {
+	lostZone := ""
+	if b.losesZone {
+		lostZone = zones[slices.Index(b.cluster.Nodes, b.controller)%len(zones)]
+	}
+	b.model.loseNodes(lostZone)
+	for index, node := range b.cluster.Nodes {
+		if node != b.controller && zones[index%len(zones)] != lostZone {
+			continue
+		}
+		b.nodes = slices.DeleteFunc(b.nodes, func(other *devcluster.Node) bool { return other == node })
+		defer node.Kill()
+		if err := node.Signal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+	}
 	lossTime := time.Now()
-	for err == nil && b.model.countUnrepairedLogs() > 0 {
+	var join errgroup.Group
+	var err error
+	for step := 0; err == nil && step < b.maxLossStepCount && b.model.countUnrepairedLogs() > 0; step++ {
+		if step == stepsPerPhase {
+			join.Go(func() error { return b.joinNode(ctx) })
+		}
 		err = b.runSteps(ctx, "loss", 1)
 	}
-	if err == nil {
-		fmt.Fprintf(b.output, "repaired within %.0f s of the loss\n", time.Since(lossTime).Seconds())
-	}
+	fmt.Fprintf(b.output, "%d logs are unrepaired %.0f s after the loss\n", b.model.countUnrepairedLogs(), time.Since(lossTime).Seconds())
+	return errors.Join(err, join.Wait())
+}
+
+func (b *benchmark) joinNode(ctx context.Context) error {
+	startTime := time.Now()
+	_, err := b.cluster.AddNode(ctx)
+	fmt.Fprintf(b.output, "a new node is ready after %.1f s, error=%v\n", time.Since(startTime).Seconds(), err)
 	return err
 }
 
@@ -147,8 +175,8 @@ func (b *benchmark) runSteps(ctx context.Context, phase string, count int) error
 
 func (b *benchmark) formatPair(getValue func(*devcluster.Node) float64) string {
 	var values []float64
-	for _, node := range b.cluster.Nodes {
-		if node != b.controller && node != b.lostNode {
+	for _, node := range b.nodes {
+		if node != b.controller {
 			values = append(values, getValue(node))
 		}
 	}
@@ -159,10 +187,7 @@ func (b *benchmark) formatPair(getValue func(*devcluster.Node) float64) string {
 // scrapeNodes returns the metrics of the running nodes, and updates b.controller.
 func (b *benchmark) scrapeNodes(ctx context.Context) (map[*devcluster.Node]map[string]float64, error) {
 	metrics := map[*devcluster.Node]map[string]float64{}
-	for _, node := range b.cluster.Nodes {
-		if node == b.lostNode {
-			continue
-		}
+	for _, node := range b.nodes {
 		body, err := node.FetchHTTP(ctx, "/metrics")
 		if err != nil {
 			return nil, err
@@ -181,7 +206,7 @@ func (b *benchmark) scrapeNodes(ctx context.Context) (map[*devcluster.Node]map[s
 
 // saveProfiles takes one step's time.
 func (b *benchmark) saveProfiles(ctx context.Context) error {
-	if b.profileDirectory == "" || b.controller == b.lostNode {
+	if b.profileDirectory == "" || !slices.Contains(b.nodes, b.controller) {
 		return nil
 	}
 	for _, query := range []string{fmt.Sprintf("profile?seconds=%.0f", b.stepDuration.Seconds()), "heap"} {

@@ -37,7 +37,7 @@ func main() {
 	flag.IntVar(&s.burstLogCount, "burst-logs", 80_000, "number of idle logs that get an append within 5 s")
 	flag.IntVar(&s.basePort, "base-port", 0, "first port of the nodes; by default free ones are chosen")
 	flag.DurationVar(&s.phaseDuration, "phase", 10*time.Second, "duration of a measurement")
-	flag.DurationVar(&s.repairAfter, "repair-after", 30*time.Second, "setting of each node; it must exceed -phase and a restart")
+	flag.DurationVar(&s.repairAfter, "repair-after", 30*time.Second, "setting of each node")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, s)

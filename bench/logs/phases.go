@@ -152,23 +152,27 @@ func (b *benchmark) readStats() (stats []procfs.ProcStat, err error) {
 	return stats, err
 }
 
-// measureCPU prints the CPU time of the nodes during the next phaseDuration.
 func (b *benchmark) measureCPU(ctx context.Context, phase string) error {
-	b.saveProfile(ctx, b.cluster.Nodes[0], phase, b.phaseDuration)
-	b.saveProfile(ctx, b.cluster.Nodes[b.nodeCount-3], phase, b.phaseDuration)
+	return b.measureCPUFor(ctx, phase, b.phaseDuration)
+}
+
+// measureCPUFor prints the CPU time of the nodes during the next duration.
+func (b *benchmark) measureCPUFor(ctx context.Context, phase string, duration time.Duration) error {
+	b.saveProfile(ctx, b.cluster.Nodes[0], phase, duration)
+	b.saveProfile(ctx, b.cluster.Nodes[b.nodeCount-3], phase, duration)
 	before, beforeErr := b.readStats()
-	timer.Wait(ctx, b.phaseDuration)
+	timer.Wait(ctx, duration)
 	after, afterErr := b.readStats()
 	var percents []float64
 	maxResidentBytes := 0
 	for index := range after {
-		percents = append(percents, 100*(after[index].CPUTime()-before[index].CPUTime())/b.phaseDuration.Seconds())
+		percents = append(percents, 100*(after[index].CPUTime()-before[index].CPUTime())/duration.Seconds())
 		maxResidentBytes = max(maxResidentBytes, after[index].ResidentMemory())
 	}
 	slices.Sort(percents)
 	count := len(percents)
-	fmt.Printf("%s: %% of a core: median=%.1f second highest=%.1f highest=%.1f; highest RSS=%d MiB\n",
-		phase, percents[count/2], percents[count-2], percents[count-1], maxResidentBytes>>20)
+	fmt.Printf("%s: CPU %% median=%.1f highest three=%.1f; highest RSS=%d MiB\n",
+		phase, percents[count/2], percents[count-3:], maxResidentBytes>>20)
 	return errors.Join(beforeErr, afterErr)
 }
 
@@ -250,8 +254,11 @@ func (b *benchmark) countVoters(ctx context.Context, node *devcluster.Node) (cou
 	return count, err
 }
 
+// measureRepair freezes a node. Its replicas are lent after 10 s, or replaced after repairAfter.
 func (b *benchmark) measureRepair(ctx context.Context) error {
-	const electionDuration = 2 * time.Second
+	const electionDuration, idleDuration = 2 * time.Second, 6 * time.Second
+	// Leaders return to a restarted node for a while.
+	timer.Wait(ctx, b.phaseDuration)
 	b.lostNode = b.cluster.Nodes[b.nodeCount-1]
 	defer b.lostNode.Kill()
 	if err := b.lostNode.Signal(syscall.SIGSTOP); err != nil {
@@ -259,9 +266,13 @@ func (b *benchmark) measureRepair(ctx context.Context) error {
 	}
 	lossTime := time.Now()
 	timer.Wait(ctx, electionDuration)
-	if err := errors.Join(b.measureCPU(ctx, "after-loss"), b.measureStatus(ctx)); err != nil {
+	if err := b.measureCPUFor(ctx, "after-loss", idleDuration); err != nil {
 		return err
 	}
+	return errors.Join(b.waitForRepair(ctx, lossTime), b.measureStatus(ctx), b.measureCPU(ctx, "after-repair"))
+}
+
+func (b *benchmark) waitForRepair(ctx context.Context, lossTime time.Time) error {
 	defer b.startCreations(ctx)()
 	initialCount, err := b.countVoters(ctx, b.lostNode)
 	for _, limit := range []int{initialCount - 1, 0} {
@@ -275,8 +286,7 @@ func (b *benchmark) measureRepair(ctx context.Context) error {
 			}
 			return err
 		})
-		fmt.Printf("repair: at most %d of %d sampled voters are on the lost node %.1f s after the loss; repair-after=%v\n",
-			limit, initialCount, time.Since(lossTime).Seconds(), b.repairAfter)
+		fmt.Printf("repair: at most %d of %d sampled voters remain after %.1f s\n", limit, initialCount, time.Since(lossTime).Seconds())
 	}
 	return err
 }

@@ -112,6 +112,29 @@ func createLargeState(logCount ids.NodeID) *State {
 	return NewState("cluster", Node{Name: "n1"}).Apply(&delta)
 }
 
+func TestLongListsOfLogsOnNodesSurviveMoves(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	states := []*State{NewState("cluster", Node{Name: "n1"})}
+	for version := range 60 {
+		state, delta := states[version], &Delta{}
+		for _, log := range state.Logs() {
+			if random.IntN(8) == 0 {
+				delta.PutLogs = append(delta.PutLogs, log.StartMove([]ids.NodeID{2 + ids.NodeID(random.IntN(3))}).FinishMove())
+			}
+		}
+		for index := range ids.LogID(random.IntN(100)) {
+			delta.PutLogs = append(delta.PutLogs, NewLog(state.NextLogID+index, fmt.Sprint(state.NextLogID+index), []ids.NodeID{2}))
+		}
+		states = append(states, state.Apply(delta))
+	}
+	for _, state := range states {
+		for node := range ids.NodeID(5) {
+			expected := slices.DeleteFunc(slices.Clone(state.AllLogs()), func(log *Log) bool { return log.ReplicaOn(node) == 0 })
+			require.True(t, slices.Equal(expected, state.LogsOn(node)), "version=%d node=%d", state.Version, node)
+		}
+	}
+}
+
 func TestDecodedSuccessorSharesTheUnchangedLogs(t *testing.T) {
 	older := createLargeState(1000)
 	newer := older.Apply(&Delta{PutLogs: []Log{older.Log(7).StartMove([]ids.NodeID{1, 2, 4})}, DeleteLogs: []ids.LogID{9}})

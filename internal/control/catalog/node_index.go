@@ -26,12 +26,28 @@ type peerCount struct {
 // nodeLogs describes the logs of which one node hosts a replica. Two versions share it exactly if none of those logs has
 // been put or deleted between them.
 type nodeLogs struct {
-	// sortedIDs is never empty.
-	sortedIDs  []ids.LogID
-	voterCount int
-	peers      []peerCount
+	// The node hosts the logs that are in exactly one of these sorted lists. A version copies only the short toggledIDs.
+	baseIDs, toggledIDs []ids.LogID
+	// replicaCount is the number of those logs. It is positive.
+	replicaCount, voterCount int
+	peers                    []peerCount
 	// copysets has, sorted by Nodes, those that begin with this node.
 	copysets []Copyset
+}
+
+// listIDs returns a new, sorted list of the hosted logs.
+func (n *nodeLogs) listIDs() []ids.LogID {
+	hosted, rest := make([]ids.LogID, 0, n.replicaCount), n.baseIDs
+	for _, id := range n.toggledIDs {
+		index, isRemoved := slices.BinarySearch(rest, id)
+		hosted, rest = append(hosted, rest[:index]...), rest[index:]
+		if isRemoved {
+			rest = rest[1:]
+		} else {
+			hosted = append(hosted, id)
+		}
+	}
+	return append(hosted, rest...)
 }
 
 // noLogs stands for a node that hosts nothing.
@@ -46,7 +62,7 @@ func (t *logTable) getNodeLogs(node ids.NodeID) *nodeLogs {
 
 // LogsOn returns the logs of which node hosts a replica, in ID order. They may include the catalog's own.
 func (s *State) LogsOn(node ids.NodeID) []*Log {
-	sortedIDs := s.logs.getNodeLogs(node).sortedIDs
+	sortedIDs := s.logs.getNodeLogs(node).listIDs()
 	logs := make([]*Log, len(sortedIDs))
 	for i, id := range sortedIDs {
 		logs[i] = s.Log(id)
@@ -56,7 +72,7 @@ func (s *State) LogsOn(node ids.NodeID) []*Log {
 
 // CountReplicasOn returns the number of user logs of which node hosts a replica.
 func (s *State) CountReplicasOn(node ids.NodeID) int {
-	count := len(s.logs.getNodeLogs(node).sortedIDs)
+	count := s.logs.getNodeLogs(node).replicaCount
 	if log := s.Log(ids.CatalogLog); log != nil && log.ReplicaOn(node) != 0 {
 		count--
 	}
@@ -95,10 +111,10 @@ func (s *State) ListCopysets() iter.Seq[Copyset] {
 	}
 }
 
-// editedNodeLogs is an editor's own copy of a nodeLogs. It shares sortedIDs until ownsIDs is set.
+// editedNodeLogs is an editor's own copy of a nodeLogs. It shares baseIDs until ownsBase is set.
 type editedNodeLogs struct {
 	*nodeLogs
-	ownsIDs bool
+	ownsBase bool
 }
 
 func (e *logTableEditor) editNodeLogs(node ids.NodeID) *editedNodeLogs {
@@ -106,6 +122,7 @@ func (e *logTableEditor) editNodeLogs(node ids.NodeID) *editedNodeLogs {
 	if edited == nil {
 		edited = &editedNodeLogs{nodeLogs: new(*e.getNodeLogs(node))}
 		edited.peers, edited.copysets = slices.Clone(edited.peers), slices.Clone(edited.copysets)
+		edited.toggledIDs = slices.Clone(edited.toggledIDs)
 		e.ownedNodes[node], e.byNode[node] = edited, edited.nodeLogs
 	}
 	return edited
@@ -113,32 +130,28 @@ func (e *logTableEditor) editNodeLogs(node ids.NodeID) *editedNodeLogs {
 
 // updateNodes replaces previous by log in the entries of their nodes. Either may be nil.
 func (e *logTableEditor) updateNodes(previous, log *Log) {
+	// In this order, a node that keeps its replica keeps its entry.
 	if log != nil {
-		e.countReplicas(log, 1)
+		e.countReplicas(log, previous, 1)
 	}
-	if previous == nil {
-		return
-	}
-	e.countReplicas(previous, -1)
-	for replica := range previous.Replicas() {
-		if node := replica.Node(); log == nil || log.ReplicaOn(node) == 0 {
-			edited := e.editNodeLogs(node)
-			edited.setHosted(previous.ID, false)
-			if len(edited.sortedIDs) == 0 {
-				delete(e.byNode, node)
-				delete(e.ownedNodes, node)
-			}
-		}
+	if previous != nil {
+		e.countReplicas(previous, log, -1)
 	}
 }
 
-// countReplicas adds increment, which is 1 or -1, to the counts of each node of log. Only 1 changes sortedIDs.
-func (e *logTableEditor) countReplicas(log *Log, increment int) {
+// countReplicas adds increment, which is 1 or -1, to the counts of each node of log. counterpart is the entry that log
+// replaces or is replaced by, or nil.
+func (e *logTableEditor) countReplicas(log, counterpart *Log, increment int) {
 	index := 0
 	for replica := range log.Replicas() {
-		edited := e.editNodeLogs(replica.Node())
-		if increment > 0 {
-			edited.setHosted(log.ID, true)
+		node := replica.Node()
+		edited := e.editNodeLogs(node)
+		if log.ReplicaOn(node) == replica && (counterpart == nil || counterpart.ReplicaOn(node) == 0) {
+			edited.toggleLog(log.ID, increment)
+		}
+		if edited.replicaCount == 0 {
+			delete(e.byNode, node)
+			delete(e.ownedNodes, node)
 		}
 		if index < len(log.Voters) {
 			edited.voterCount += increment
@@ -147,7 +160,7 @@ func (e *logTableEditor) countReplicas(log *Log, increment int) {
 			edited.countCopyset(log.Voters, increment)
 		}
 		for other := range log.Replicas() {
-			if other.Node() != replica.Node() {
+			if other.Node() != node {
 				edited.countPeer(other.Node(), increment)
 			}
 		}
@@ -155,22 +168,21 @@ func (e *logTableEditor) countReplicas(log *Log, increment int) {
 	}
 }
 
-func (n *editedNodeLogs) setHosted(id ids.LogID, isHosted bool) {
-	index, wasHosted := len(n.sortedIDs), false
-	if index > 0 && id <= n.sortedIDs[index-1] {
-		index, wasHosted = slices.BinarySearch(n.sortedIDs, id)
-	}
-	if wasHosted == isHosted {
+// toggleLog adds a log that the node does not host if increment is 1, and removes one that it hosts if it is -1.
+func (n *editedNodeLogs) toggleLog(id ids.LogID, increment int) {
+	const maxToggledIDs = 64
+	n.replicaCount += increment
+	if n.ownsBase && len(n.toggledIDs) == 0 && len(n.baseIDs) > 0 && id > n.baseIDs[len(n.baseIDs)-1] {
+		n.baseIDs = append(n.baseIDs, id)
 		return
 	}
-	if !n.ownsIDs {
-		n.sortedIDs = append(make([]ids.LogID, 0, len(n.sortedIDs)+1), n.sortedIDs...)
-		n.ownsIDs = true
-	}
-	if isHosted {
-		n.sortedIDs = slices.Insert(n.sortedIDs, index, id)
+	if index, wasToggled := slices.BinarySearch(n.toggledIDs, id); wasToggled {
+		n.toggledIDs = slices.Delete(n.toggledIDs, index, index+1)
 	} else {
-		n.sortedIDs = slices.Delete(n.sortedIDs, index, index+1)
+		n.toggledIDs = slices.Insert(n.toggledIDs, index, id)
+	}
+	if len(n.toggledIDs) > maxToggledIDs {
+		n.baseIDs, n.toggledIDs, n.ownsBase = n.listIDs(), nil, true
 	}
 }
 

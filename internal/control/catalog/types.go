@@ -110,7 +110,7 @@ func (s Settings) PrefersLeaderOn(node *Node) bool {
 	return s.LeaderZone == "" || (node != nil && s.LeaderZone == node.CanonicalZone())
 }
 
-// Log describes one log.
+// Log describes one log. Its small fields are adjacent, which keeps it within budget.CatalogEntryBytes.
 type Log struct {
 	ID   ids.LogID
 	Name string
@@ -122,12 +122,16 @@ type Log struct {
 	Voters []ids.ReplicaID
 	// Retiring replicas are not in Voters, but may still be in the Raft configuration. They keep their records.
 	Retiring []ids.ReplicaID
-	// Moving is set from a change of Voters until the log has committed that configuration.
-	Moving bool
 	// HomeVoters is nil without a loan; see loan.go. It has the voters that the log returns to, and Moving is set.
 	HomeVoters []ids.ReplicaID
+	// Moving is set from a change of Voters until the log has committed that configuration.
+	Moving bool
 	// DefersHistory means that the replicas on loan do not fetch the log's old records.
 	DefersHistory bool
+	// InheritedLimits are those that no update in SettingsHistoryID has named. Read them with State.GetInheritedLimits.
+	InheritedLimits sequencer.LimitSet
+	// Deleting means that the nodes must delete their replicas. It is never cleared.
+	Deleting bool
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	Settings       Settings
@@ -137,10 +141,6 @@ type Log struct {
 	FirstOffset uint64
 	// SettingsHistoryID is the State.HistoryID in which an update last named Settings, from cluster version 4 on.
 	SettingsHistoryID uint64
-	// InheritedLimits are those that no update in SettingsHistoryID has named. Read them with State.GetInheritedLimits.
-	InheritedLimits sequencer.LimitSet
-	// Deleting means that the nodes must delete their replicas. It is never cleared.
-	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.
 	Recoveries []Recovery
 	// ShrinkTerm is the Raft term in which the catalog's own log last began a move to one voter. It is 0 for a user log,

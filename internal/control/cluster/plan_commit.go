@@ -6,17 +6,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
 	// minFailureDuration is how long the controller's commits must fail to be a problem. One conflict is none.
 	minFailureDuration = 3 * time.Second
 	failureLogInterval = 10 * time.Second
+	// partPause separates the commits of one plan.
+	partPause = 20 * time.Millisecond
 )
 
 var errPlanConflict = errors.New("other changes of the catalog conflict with every planned one")
@@ -66,11 +70,12 @@ func (s *session) commitPlan(ctx context.Context, active *activeController, base
 // commitPlanParts returns errPlanConflict if conflicts have dropped all of rest.
 func (s *session) commitPlanParts(ctx context.Context, base *catalog.State, rest catalog.Delta) error {
 	result := errPlanConflict
+	progress := planProgress{position: base.Position(), foreignDeltas: []*catalog.Delta{}}
 	for !rest.IsEmpty() {
 		part := rest
 		count := min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
 		part.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
-		committed, err := s.commitPlanPart(ctx, base, part)
+		committed, err := s.commitPlanPart(ctx, base, part, &progress)
 		if err != nil {
 			return err
 		}
@@ -79,20 +84,37 @@ func (s *session) commitPlanParts(ctx context.Context, base *catalog.State, rest
 		if !committed.IsEmpty() {
 			result = nil
 		}
+		// Every node applies each part, and this one also serves its logs.
+		if !rest.IsEmpty() && !timer.Wait(ctx, partPause) {
+			return ctx.Err()
+		}
 	}
 	return result
 }
 
+// planProgress keeps each part of a plan from decoding the earlier ones, with which it has no log in common.
+type planProgress struct {
+	position catalog.Position
+	// foreignDeltas has the other deltas from the plan's base to position, or is nil if they are unknown.
+	foreignDeltas []*catalog.Delta
+}
+
 func (s *session) commitPlanPart(
-	ctx context.Context, base *catalog.State, part catalog.Delta,
+	ctx context.Context, base *catalog.State, part catalog.Delta, progress *planProgress,
 ) (committed catalog.Delta, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogsync.CatalogTimeout)
 	defer cancel()
-	err = s.commitRebased(ctx, base.Position(), func(current *catalog.State, concurrent []*catalog.Delta) (*catalog.Delta, error) {
-		committed = controller.Rebase(part, base, current, concurrent)
+	former := *progress
+	err = s.commitRebased(ctx, former.position, func(current *catalog.State, concurrent []*catalog.Delta) (*catalog.Delta, error) {
+		*progress = planProgress{position: current.Position()}
+		if concurrent != nil && former.foreignDeltas != nil {
+			progress.foreignDeltas = append(slices.Clip(former.foreignDeltas), concurrent...)
+		}
+		committed = controller.Rebase(part, base, current, progress.foreignDeltas)
 		if committed.IsEmpty() {
 			return nil, nil
 		}
+		progress.position.Version++
 		return &committed, nil
 	})
 	return committed, err

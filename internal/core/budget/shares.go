@@ -19,7 +19,6 @@ const (
 	Producers
 	Cursors
 	Catalog
-	Manifests
 	Backlog
 	WALFrame
 	WALLoads
@@ -47,8 +46,8 @@ const (
 const (
 	// IdleReplicaBytes includes the replica's store, and the entries of its manifest that stay in memory.
 	IdleReplicaBytes = 9 << 10
-	// CatalogEntryBytes is for a log with three replicas and a name of up to 32 bytes.
-	CatalogEntryBytes = 384
+	// CatalogEntryBytes is for a log with three replicas and a name of up to 16 bytes.
+	CatalogEntryBytes = 416
 )
 
 // Objects whose number is limited. Each value is the part of the memory limit that one requires.
@@ -92,17 +91,16 @@ var definitions = [ShareCount]Definition{
 	Undurable:         {1, 16, Nested, "Payloads that wait for the WAL", "Replicas withhold credit"},
 	Uncommitted:       {1, 32, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
 	ExtraWriteBuffer:  {3, 32, Nested, "What the write buffer borrows while the cache has room", "Apply waits"},
-	Replicas:          {3, 16, Nested, "Replicas, whose memory the entry cache gives up", "New logs are refused"},
+	Replicas:          {3, 16, Nested, "Replicas, with the newest entries of their manifests; older ones stay on disk", "New logs are refused"},
 	WriteBuffer:       {1, 64, Shrinkable, "Write buffer of the segments", "Apply waits"},
 	Keys:              {3, 64, Retained, "Recent idempotency keys", "A new key gets `BUSY`"},
 	KeyFilters:        {17, 128, Retained, "Filters and indexes of key files; a twelfth is for keys that wait for their file", "New keys read the disk"},
 	Producers:         {1, 16, Retained, "Producers and their results", "A new producer gets `BUSY`"},
 	Cursors:           {1, 128, Retained, "Cursors", "A new cursor gets `BUSY`"},
-	Catalog:           {3, 32, Retained, "The catalog", "New logs are refused"},
-	Manifests:         {1, 256, Transient, "Pages of manifests, and indexes of old segments", "They are read from disk again"},
+	Catalog:           {13, 128, Retained, "The catalog", "New logs are refused"},
 	Backlog:           {3, 64, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
 	WALFrame:          {1, 16, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
-	WALLoads:          {1, 128, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
+	WALLoads:          {1, 256, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
 	PeerQueues:        {3, 128, Transient, "Unsent replication frames", "The leader waits for that peer"},
 	Inbox:             {1, 128, Transient, "Received messages, up to 4 MiB for each shard and lane", "The peer waits"},
 	Fetches:           {3, 256, Transient, "Ranges that are fetched from other nodes or the object store", "The next fetch waits"},
