@@ -252,6 +252,7 @@ func (r *reconciler) startReplicas(
 		spec := node.ReplicaSpec{
 			Log: log.ID, Replica: replica, Settings: settings, IsNew: r.IsNewReplica(log.ID, replica),
 		}
+		spec.AllowsTail = log.ID != ids.CatalogLog && !catalog.IsInternalLog(log.Name)
 		spec.DefersHistory = log.IsHistoryDeferred(replica)
 		spec.RecoveryPoints = log.ListRecoveryPoints()
 		if slices.Contains(log.InitialVoters, replica) {

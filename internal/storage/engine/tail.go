@@ -32,14 +32,24 @@ type Tail struct {
 type AcknowledgedEnd struct {
 	// Entry is its last durable entry.
 	Entry raft.Position
-	// Byte is where its stream ends if all entries up to that one commit.
+	// Byte is where its stream ends if all entries up to that one commit. It also covers the frames beyond a hole, which a
+	// former replica on this disk may have acknowledged.
 	Byte uint64
 }
 
 // FindAcknowledgedEnd reads the entries of log id that are not applied yet.
 func (e *Engine) FindAcknowledgedEnd(id ids.LogID) (AcknowledgedEnd, error) {
 	state, err := e.replayOpenLog(id)
-	return AcknowledgedEnd{Entry: raft.Position{Term: state.Term, Index: state.Index}, Byte: state.Extent.End.Byte}, err
+	if err != nil {
+		return AcknowledgedEnd{}, err
+	}
+	end := AcknowledgedEnd{Entry: raft.Position{Term: state.Term, Index: state.Index}}
+	err = e.readView(id, func(v *view) error {
+		keptEnd, err := v.store.FindKeptEnd()
+		end.Byte = max(state.Extent.End.Byte, keptEnd)
+		return err
+	})
+	return end, err
 }
 
 // CanCreateTail reports whether the receivers of log id may have missing ranges: it has applied its upgrade entry, and is

@@ -15,15 +15,23 @@ func (s *segment) hasKeptBytes() bool { return s.keptBytes.Load() > s.end.Byte-s
 
 // MayKeepFramesAfter reports whether Truncate could remove frames that lie beyond both the end of the stream and streamByte.
 func (s *Store) MayKeepFramesAfter(streamByte uint64) bool {
+	keptEnd, err := s.FindKeptEnd()
+	return err != nil || keptEnd > streamByte
+}
+
+// FindKeptEnd returns a stream byte at or after the end of the frames that lie beyond the end of the stream, or 0 without any.
+func (s *Store) FindKeptEnd() (streamByte uint64, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	last := s.getActive()
-	if len(s.unconnected) == 0 {
-		return last.hasKeptBytes() && last.start.Byte+last.keptBytes.Load() > streamByte
+	if len(s.unconnected) > 0 {
+		opened, fileEnd, err := s.openSegmentFile(s.unconnected[len(s.unconnected)-1])
+		opened.close()
+		return fileEnd, err
 	}
-	opened, fileEnd, err := s.openSegmentFile(s.unconnected[len(s.unconnected)-1])
-	opened.close()
-	return err != nil || fileEnd > streamByte
+	if last := s.getActive(); last.hasKeptBytes() {
+		return last.start.Byte + last.keptBytes.Load(), nil
+	}
+	return 0, nil
 }
 
 // adoptUnconnected begins the unconnected segment whose file is for next, the frame at the end of the stream, and removes
