@@ -544,11 +544,11 @@ type RestoreResponse struct {
 	Logs         []*BackupLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
 	LogCount     uint32       `protobuf:"varint,4,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	FailureCount uint32       `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	// The size of the frames that each replica of all logs together copies.
+	// The size of the frames of all logs, which each of their replicas copies.
 	SizeBytes  uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	TokenCount uint32 `protobuf:"varint,7,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
-	// The tokens of the backup that are not restored, because the cluster has or had one with that name or secret.
-	SkippedTokens []string `protobuf:"bytes,8,rep,name=skipped_tokens,json=skippedTokens,proto3" json:"skipped_tokens,omitempty"`
+	// The first 1,000 damaged objects, logs that end early because of one, and tokens or internal logs that the cluster has.
+	Warnings      []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,9 +632,9 @@ func (x *RestoreResponse) GetTokenCount() uint32 {
 	return 0
 }
 
-func (x *RestoreResponse) GetSkippedTokens() []string {
+func (x *RestoreResponse) GetWarnings() []string {
 	if x != nil {
-		return x.SkippedTokens
+		return x.Warnings
 	}
 	return nil
 }
@@ -682,7 +682,7 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\x03log\x18\x04 \x01(\tR\x03log\x12\x19\n" +
 	"\bnew_name\x18\x05 \x01(\tR\anewName\x12+\n" +
 	"\x12to_time_unix_nanos\x18\x06 \x01(\x03R\x0ftoTimeUnixNanos\x12\x18\n" +
-	"\aconfirm\x18\a \x01(\bR\aconfirm\"\x9d\x02\n" +
+	"\aconfirm\x18\a \x01(\bR\aconfirm\"\x92\x02\n" +
 	"\x0fRestoreResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -693,8 +693,8 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vtoken_count\x18\a \x01(\rR\n" +
-	"tokenCount\x12%\n" +
-	"\x0eskipped_tokens\x18\b \x03(\tR\rskippedTokensB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
+	"tokenCount\x12\x1a\n" +
+	"\bwarnings\x18\b \x03(\tR\bwarningsB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
 
 var (
 	file_weir_v1_backup_proto_rawDescOnce sync.Once

@@ -485,11 +485,11 @@ func (m *RestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SkippedTokens) > 0 {
-		for iNdEx := len(m.SkippedTokens) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.SkippedTokens[iNdEx])
-			copy(dAtA[i:], m.SkippedTokens[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SkippedTokens[iNdEx])))
+	if len(m.Warnings) > 0 {
+		for iNdEx := len(m.Warnings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Warnings[iNdEx])
+			copy(dAtA[i:], m.Warnings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Warnings[iNdEx])))
 			i--
 			dAtA[i] = 0x42
 		}
@@ -754,8 +754,8 @@ func (m *RestoreResponse) SizeVT() (n int) {
 	if m.TokenCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenCount))
 	}
-	if len(m.SkippedTokens) > 0 {
-		for _, s := range m.SkippedTokens {
+	if len(m.Warnings) > 0 {
+		for _, s := range m.Warnings {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2108,7 +2108,7 @@ func (m *RestoreResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkippedTokens", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Warnings", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2136,7 +2136,7 @@ func (m *RestoreResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SkippedTokens = append(m.SkippedTokens, string(dAtA[iNdEx:postIndex]))
+			m.Warnings = append(m.Warnings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3552,7 +3552,7 @@ func (m *RestoreResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkippedTokens", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Warnings", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -3584,7 +3584,7 @@ func (m *RestoreResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.SkippedTokens = append(m.SkippedTokens, stringValue)
+			m.Warnings = append(m.Warnings, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

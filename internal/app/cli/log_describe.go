@@ -32,6 +32,9 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	text.addRow("next offset:", log.NextOffset)
 	text.addRow("spare voter:", formatYesOrNo(log.HasSpare))
 	text.addRow("history copies:", log.MinHistoryCopies)
+	if log.UploadedOffset > 0 {
+		text.addRow("uploaded offset:", log.UploadedOffset)
+	}
 	if len(log.RecoveryOffsets) > 0 {
 		text.addRow("recovery offsets:", log.RecoveryOffsets)
 	}

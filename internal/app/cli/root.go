@@ -79,6 +79,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAppendCommand(options),
 		newArchiveCommand(options),
+		newBackupCommand(options),
 		newBenchCommand(options),
 		newCertsCommand(options),
 		newClusterCommand(options),
@@ -89,6 +90,7 @@ func NewRootCommand() *cobra.Command {
 		newLogCommand(options),
 		newNodeCommand(options),
 		newReadCommand(options),
+		newRestoreCommand(options),
 		newServeCommand(options),
 		newStatusCommand(options),
 		newTokenCommand(options),

@@ -70,6 +70,7 @@ type Settings struct {
 	ThrottleWriters        bool
 	FaultInjection         bool
 	LogLevel               slog.Level
+	ObjectStore            ObjectStore
 }
 
 // NewFlagSet returns the flags that set n, and sets n to the defaults.
@@ -122,6 +123,7 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false,
 		"slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
 	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
+	s.ObjectStore.addFlags(flags)
 	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
 		"lowest `level` of diagnostic messages: debug, info, warn or error")
 	return flags
@@ -157,6 +159,7 @@ func (s *Settings) Validate() error {
 	if s.LendAfter <= 0 {
 		errs = append(errs, fmt.Errorf("lend-after=%v must be positive", s.LendAfter))
 	}
+	errs = append(errs, s.ObjectStore.validate())
 	if s.RepairAfter <= 0 {
 		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))
 	}
@@ -187,6 +190,9 @@ func (n *Node) Validate() error {
 	}
 	if n.CertificateDirectory != "" && n.AllowInsecureNetwork {
 		errs = append(errs, errors.New("certs-dir and insecure exclude each other"))
+	}
+	if store := &n.ObjectStore; n.CertificateDirectory != "" && store.IsEnabled() && store.KeyFile == "" && !store.AllowsPlaintext {
+		errs = append(errs, errors.New("object-store with certs-dir needs object-store-key-file, or else object-store-plaintext"))
 	}
 	if _, err := NormalizeAddresses(n.Join); err != nil {
 		errs = append(errs, fmt.Errorf("join: %w", err))

@@ -19,6 +19,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/backup"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -57,6 +58,8 @@ type Host struct {
 	IsStarved        func() bool
 	// Cores, unless nil, limits the work for clients to the idle CPU time.
 	Cores cpusched.Cores
+	// AWS is how the node signs its requests to a bucket.
+	AWS backup.AWS
 	// Collectors provide the metrics of the process.
 	Collectors []prometheus.Collector
 	// Exit ends the process at once. Abort does so for a node that has not stopped within stopTimeout.
@@ -88,6 +91,7 @@ func Run(ctx context.Context, settings config.Node, output *LogOutput) (err erro
 	go func() { _, _ = network.LookupHost(ctx, settings.AdvertiseHost) }()
 	return RunOnHost(ctx, Host{
 		FS:               vfs.WithDescriptorRetry(vfs.OS, logger),
+		AWS:              backup.LoadAWS(os.Getenv),
 		Descriptors:      descriptors,
 		Network:          network,
 		LookupHost:       network.LookupHost,
@@ -118,6 +122,11 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 		logger.Warn("running with --insecure: anyone who can reach this node can read, write and delete every log")
 	}
 
+	// Injected faults concern the node's own disk and its cluster's network, and not the object store.
+	stores, err := newStoreOpener(ctx, host, settings)
+	if err != nil {
+		return err
+	}
 	if settings.FaultInjection {
 		host.Network = socket.NewFaultyNetwork(host.Network)
 	}
@@ -158,7 +167,10 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	defer stopServing()
 	serveResult := make(chan error, 1)
 	servers, serveContext := errgroup.WithContext(serveContext)
-	clientServer := newServer(host, settings, member, certificates, notices, logger)
+	backups := backup.New(member, stores, int64(settings.MemoryLimit), logger)
+	// The node does not wait for these goroutines, because a call to a hung directory cannot be interrupted.
+	go backups.Run(serveContext)
+	clientServer := newServer(host, settings, member, backups, certificates, notices, logger)
 	servers.Go(func() error { return clientServer.Serve(serveContext, grpcListener, httpListener) })
 	if kafkaListener != nil {
 		gateway := clientServer.NewGateway(host.Descriptors.KafkaConnections)
@@ -246,6 +258,7 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 			MemoryLimit:           int64(settings.MemoryLimit),
 			MaxAppendBytes:        int(settings.MaxAppendBytes),
 			SegmentBytes:          uint64(settings.SegmentBytes),
+			IgnoresBackup:         settings.ObjectStore.URL == config.NoObjectStore,
 			ThrottleWriters:       settings.ThrottleWriters,
 			AdvertisedPeerAddress: settings.AdvertisedAddress(settings.PeerAddress),
 			FaultInjection:        settings.FaultInjection,
@@ -264,15 +277,16 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 	return clusterConfig
 }
 
-func newServer(host Host, settings config.Node, member *cluster.Cluster, certificates *security.Certificates,
-	notices *server.LeaderNotices, logger *slog.Logger,
+func newServer(host Host, settings config.Node, member *cluster.Cluster, backups *backup.Service,
+	certificates *security.Certificates, notices *server.LeaderNotices, logger *slog.Logger,
 ) *server.Server {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(host.Collectors...)
 	cpu := cpusched.New(host.Cores)
-	metrics.MustRegister(member, cpu)
+	metrics.MustRegister(backups, member, cpu)
 	adminService := admin.New(member)
 	adminService.Exit = host.Exit
+	adminService.Backup = backups
 	adminService.Network, _ = host.Network.(*socket.FaultyNetwork)
 	adminService.Version = ReadVersion()
 	if certificates != nil {

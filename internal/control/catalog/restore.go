@@ -66,6 +66,16 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	return log
 }
 
+// FindRestoredOffset returns the end of the records with which the log was last restored, or 0.
+func (l *Log) FindRestoredOffset() uint64 {
+	for _, recovery := range slices.Backward(l.Recoveries) {
+		if recovery.Survivor == 0 {
+			return recovery.Offset
+		}
+	}
+	return 0
+}
+
 // ComputeUnusedOffset returns a Delta.MinFirstOffset for a cluster that succeeds that of s, which may have created logs of
 // any name after s.
 func (s *State) ComputeUnusedOffset() uint64 {

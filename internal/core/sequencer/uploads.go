@@ -74,6 +74,13 @@ func (s *logState) ComputeUploadHash() uint64 {
 	return xxh3.Hash(data)
 }
 
+// EndHistory prepares a restored state for another cluster, whose first entry then begins a history and sets all settings.
+// A backup has no key files, so the state forgets the keys whose records retention has removed.
+func (s *AppliedState) EndHistory() {
+	s.history.term, s.uploads = 0, Uploads{}
+	s.keyCutoff.firstOffset = max(s.KeyFloor(), s.firstOffset)
+}
+
 // EncodeUploads returns the payload that merges uploads into those of the log, unless its history is not historyNonce.
 func EncodeUploads(historyNonce uint64, uploads Uploads) []byte {
 	return appendUploads(appendVarints(appendHeader(nil, CommandRecordUploads, &Header{}), historyNonce), &uploads)

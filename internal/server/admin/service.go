@@ -7,6 +7,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/backup"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -41,6 +42,8 @@ type Service struct {
 	Exit func()
 	// Network is nil without fault injection.
 	Network *socket.FaultyNetwork
+	// Backup serves the calls about the object store.
+	Backup *backup.Service
 	// Outcomes is where the server counts appends.
 	Outcomes *outcomes.Window
 

@@ -1,0 +1,187 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/envelope"
+)
+
+const (
+	markerContent = "weir backup 1\n"
+	// maxOpenObjects bounds the cached indexes, each of which takes a few KiB.
+	maxOpenObjects = 1024
+	// Concurrency is the number of small requests that a caller should have in flight.
+	Concurrency = 32
+)
+
+// Bucket is the backup of one cluster.
+type Bucket struct {
+	store     objectstore.Store
+	options   envelope.Options
+	clusterID string
+
+	mutex   sync.Mutex
+	objects map[string]*envelope.Object
+}
+
+// New returns the backup of the cluster clusterID in store. It sends no request.
+func New(store objectstore.Store, options envelope.Options, clusterID string) *Bucket {
+	return &Bucket{store: store, options: options, clusterID: clusterID, objects: map[string]*envelope.Object{}}
+}
+
+// ClusterID returns the argument of New.
+func (b *Bucket) ClusterID() string { return b.clusterID }
+
+// ListClusters returns the IDs of the clusters that have begun a backup in store.
+func ListClusters(ctx context.Context, store objectstore.Store) (clusterIDs []string, err error) {
+	err = objectstore.ListAll(ctx, store, markerDirectory, objectstore.MaxPageSize, func(info objectstore.Info) error {
+		clusterIDs = append(clusterIDs, strings.TrimPrefix(info.Name, markerDirectory))
+		return nil
+	})
+	return clusterIDs, err
+}
+
+// CheckMarker fails unless the keyring has the key with which the backup began. It returns objectstore.ErrNotFound before
+// PutMarker.
+func (b *Bucket) CheckMarker(ctx context.Context) error {
+	content, err := b.readObject(ctx, b.formatMarkerName())
+	if err == nil && string(content) != markerContent {
+		err = fmt.Errorf("%w: the backup of cluster %s is marked %.40q, expected %q", envelope.ErrFormat, b.clusterID, content, markerContent)
+	}
+	return err
+}
+
+// PutMarker begins the backup. Of concurrent callers with different keys, only one succeeds.
+func (b *Bucket) PutMarker(ctx context.Context) error {
+	return b.putObject(ctx, b.formatMarkerName(), []byte(markerContent))
+}
+
+// Object is a tail or catalog object, with the wall clock of its writer.
+type Object struct {
+	Name string
+	Time time.Time
+}
+
+// PutCatalog uploads state.
+func (b *Bucket) PutCatalog(ctx context.Context, state *catalog.State) error {
+	return b.putObject(ctx, b.createCatalogName(state.Position(), time.Now().UnixNano()), state.Encode())
+}
+
+// ListCatalogs returns the catalog objects, newest first.
+func (b *Bucket) ListCatalogs(ctx context.Context) ([]Object, error) {
+	return b.listObjects(ctx, "catalogs", parseCatalogTime)
+}
+
+// ReadCatalog reads a result of ListCatalogs.
+func (b *Bucket) ReadCatalog(ctx context.Context, object Object) (*catalog.State, error) {
+	content, err := b.readObject(ctx, object.Name)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.DecodeState(content)
+}
+
+// ListTails returns the tail objects of all nodes.
+func (b *Bucket) ListTails(ctx context.Context) ([]Object, error) {
+	return b.listObjects(ctx, "tails", parseTailTime)
+}
+
+// Delete removes the object called name.
+func (b *Bucket) Delete(ctx context.Context, name string) error { return b.store.Delete(ctx, name) }
+
+// listObjects skips the names that this package has not created.
+func (b *Bucket) listObjects(ctx context.Context, kind string, parseTime func(string) (int64, error)) (objects []Object, err error) {
+	err = objectstore.ListAll(ctx, b.store, b.formatDirectory(kind), objectstore.MaxPageSize, func(info objectstore.Info) error {
+		if unixNanos, err := parseTime(info.Name); err == nil {
+			objects = append(objects, Object{Name: info.Name, Time: time.Unix(0, unixNanos)})
+		}
+		return nil
+	})
+	return objects, err
+}
+
+// memorySpool is an envelope.Spool for writes in order.
+type memorySpool struct{ data []byte }
+
+func (s *memorySpool) WriteAt(data []byte, offset int64) (int, error) {
+	s.data = append(s.data[:offset], data...)
+	return len(data), nil
+}
+
+func (s *memorySpool) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(s.data).ReadAt(buffer, offset)
+}
+
+func (b *Bucket) putObject(ctx context.Context, name string, content []byte) error {
+	// The margin holds the envelope of content that does not compress.
+	spool := &memorySpool{data: make([]byte, 0, len(content)+len(content)/1024+1024)}
+	_, err := envelope.Upload(ctx, b.store, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), spool, b.options)
+	return err
+}
+
+func (b *Bucket) openObject(ctx context.Context, name string) (object *envelope.Object, err error) {
+	b.mutex.Lock()
+	object = b.objects[name]
+	b.mutex.Unlock()
+	if object != nil {
+		return object, nil
+	}
+	err = repeatAfterDamage(func() (err error) {
+		object, err = envelope.Open(ctx, b.store, name, b.options)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.objects) >= maxOpenObjects {
+		clear(b.objects)
+	}
+	b.objects[name] = object
+	return object, nil
+}
+
+func (b *Bucket) readObject(ctx context.Context, name string) ([]byte, error) {
+	object, err := b.openObject(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return readContent(ctx, object, 0, object.Size())
+}
+
+func readContent(ctx context.Context, object *envelope.Object, offset, sizeBytes int64) ([]byte, error) {
+	if offset < 0 || sizeBytes < 0 || offset+sizeBytes > object.Size() {
+		return nil, fmt.Errorf("%w: offset=%d sizeBytes=%d is outside its %d bytes", envelope.ErrFormat, offset, sizeBytes, object.Size())
+	}
+	content := make([]byte, sizeBytes)
+	return content, repeatAfterDamage(func() error {
+		if count, err := object.ReadAt(ctx, content, offset); count < len(content) {
+			return err
+		}
+		return nil
+	})
+}
+
+// repeatAfterDamage calls read again if the bytes may have changed in transit.
+func repeatAfterDamage(read func() error) error {
+	if err := read(); !IsDamage(err) {
+		return err
+	}
+	return read()
+}
+
+// IsDamage reports whether err describes the bytes of one object, as opposed to the store or the keyring.
+func IsDamage(err error) bool {
+	return errors.Is(err, envelope.ErrDamaged) || errors.Is(err, envelope.ErrTruncated) || errors.Is(err, envelope.ErrFormat) ||
+		errors.Is(err, envelope.ErrWrongBlock) || errors.Is(err, envelope.ErrWrongObject)
+}

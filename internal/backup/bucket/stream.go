@@ -1,0 +1,158 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// ChunkBytes is the size of the chunks of ReadFrames, unless a frame is larger.
+const ChunkBytes = 1 << 20
+
+// ErrGap means that no object has a part of a stream.
+var ErrGap = errors.New("the backup has a gap")
+
+// Stream has the ranges of one history of a log.
+type Stream struct {
+	History History
+	// Ranges is ordered by Start.Byte.
+	Ranges []Range
+
+	bucket *Bucket
+	// maxEndBytes has the highest End.Byte of the ranges up to each index.
+	maxEndBytes []uint64
+}
+
+// SplitHistories returns the streams of the ranges of one log, the latest history first.
+func (b *Bucket) SplitHistories(ranges []Range) (streams []*Stream) {
+	// Two recoveries of one generation do not know each other. The one that has uploaded last is the one in use.
+	slices.SortStableFunc(ranges, func(a, b Range) int {
+		return cmp.Or(cmp.Compare(b.History.Generation, a.History.Generation), cmp.Compare(b.CaptureTime, a.CaptureTime))
+	})
+	for _, r := range ranges {
+		index := slices.IndexFunc(streams, func(s *Stream) bool { return s.History == r.History })
+		if index < 0 {
+			index, streams = len(streams), append(streams, &Stream{History: r.History, bucket: b})
+		}
+		streams[index].Ranges = append(streams[index].Ranges, r)
+	}
+	for _, s := range streams {
+		slices.SortStableFunc(s.Ranges, func(a, b Range) int { return cmp.Compare(a.Start.Byte, b.Start.Byte) })
+		var maxEndByte uint64
+		for _, r := range s.Ranges {
+			maxEndByte = max(maxEndByte, r.End.Byte)
+			s.maxEndBytes = append(s.maxEndBytes, maxEndByte)
+		}
+	}
+	return streams
+}
+
+// listCopies returns the ranges that have streamByte, the longest first.
+func (s *Stream) listCopies(streamByte uint64) (copies []Range) {
+	index := sort.Search(len(s.Ranges), func(index int) bool { return s.Ranges[index].Start.Byte > streamByte }) - 1
+	for ; index >= 0 && s.maxEndBytes[index] > streamByte; index-- {
+		if s.Ranges[index].End.Byte > streamByte {
+			copies = append(copies, s.Ranges[index])
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b Range) int { return cmp.Compare(b.End.Byte, a.End.Byte) })
+	return copies
+}
+
+// FindStart returns a position from which the ranges reach end without a gap, and have the records from firstOffset on. With
+// ErrGap, it returns the earliest position from which they do reach end.
+func (s *Stream) FindStart(ctx context.Context, firstOffset uint64, end store.Position) (store.Position, error) {
+	first := Range{entry: entry{Start: end}}
+	var gapErr error
+	for first.Start.Offset > firstOffset && gapErr == nil {
+		if copies := s.listCopies(first.Start.Byte - 1); len(copies) > 0 {
+			first = slices.MinFunc(copies, func(a, b Range) int { return cmp.Compare(a.Start.Byte, b.Start.Byte) })
+		} else {
+			gapErr = fmt.Errorf("%w: no object has the records before offset %d, and the log begins at %d", ErrGap, first.Start.Offset, firstOffset)
+		}
+	}
+	first, err := s.bucket.CompleteRange(ctx, first)
+	return first.Start, cmp.Or(err, gapErr)
+}
+
+// FindEndByte returns how far the ranges continue from streamByte without a gap.
+func (s *Stream) FindEndByte(streamByte uint64) uint64 {
+	for copies := s.listCopies(streamByte); len(copies) > 0; copies = s.listCopies(streamByte) {
+		streamByte = copies[0].End.Byte
+	}
+	return streamByte
+}
+
+// ReadFrames passes the verified frames from position from to the frame boundary endByte to handle, which must not keep them.
+// It takes another copy of the frames whose object is damaged or missing.
+func (s *Stream) ReadFrames(ctx context.Context, from store.Position, endByte uint64, handle func(store.Chunk) error) error {
+	var handleErr error
+	handleChunk := func(chunk store.Chunk) error {
+		from = chunk.End
+		handleErr = handle(chunk)
+		return handleErr
+	}
+	for from.Byte < endByte {
+		startByte := from.Byte
+		err := fmt.Errorf("%w: no object has stream byte %d, at offset %d", ErrGap, from.Byte, from.Offset)
+		for _, r := range s.listCopies(from.Byte) {
+			err = repeatAfterDamage(func() error { return s.bucket.readRange(ctx, r, from, min(endByte, r.End.Byte), handleChunk) })
+			if handleErr != nil {
+				return handleErr
+			}
+			if from.Byte > startByte || !(IsDamage(err) || errors.Is(err, objectstore.ErrNotFound)) {
+				break
+			}
+		}
+		if from.Byte == startByte {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Bucket) readRange(ctx context.Context, r Range, from store.Position, endByte uint64, handle func(store.Chunk) error) error {
+	r, err := b.CompleteRange(ctx, r)
+	if err != nil {
+		return err
+	}
+	object, err := b.openObject(ctx, r.Object)
+	if err != nil {
+		return err
+	}
+	reader, err := object.NewReader(ctx, int64(r.ContentOffset+from.Byte-r.Start.Byte), int64(endByte-from.Byte))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var pending []byte
+	for from.Byte < endByte {
+		readBytes := int(min(ChunkBytes, endByte-from.Byte-uint64(len(pending))))
+		if readBytes == 0 {
+			return fmt.Errorf("%w: stream byte %d is inside a frame of %s", store.ErrCorrupt, endByte, r.Object)
+		}
+		frames := append(make([]byte, 0, len(pending)+readBytes), pending...)
+		count, readErr := io.ReadFull(reader, frames[len(frames):cap(frames)])
+		chunk := store.Chunk{Start: from, Frames: frames[:len(frames)+count]}
+		if chunk.End, err = chunk.VisitFrames(nil); err != nil {
+			return fmt.Errorf("verify the frames of %s: %w", r.Object, err)
+		}
+		wholeBytes := chunk.End.Byte - from.Byte
+		// An import may overwrite the capacity of its chunk.
+		chunk.Frames, pending, from = chunk.Frames[:wholeBytes:wholeBytes], chunk.Frames[wholeBytes:], chunk.End
+		if wholeBytes > 0 {
+			err = handle(chunk)
+		}
+		if err := cmp.Or(err, readErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}

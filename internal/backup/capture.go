@@ -1,0 +1,152 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// ledLog is the state of a user log on its leader. It is never the zero value.
+type ledLog struct {
+	term, appliedIndex uint64
+	// nextOffset and uploadedOffset are committed.
+	nextOffset, uploadedOffset uint64
+}
+
+func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
+	var logs []ids.LogID
+	for log := range local.IterateLogs {
+		if log != ids.CatalogLog && local.Leader(log) == s.member.NodeID() {
+			logs = append(logs, log)
+		}
+	}
+	led := make(map[ids.LogID]ledLog, len(logs))
+	if len(logs) > 0 {
+		local.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
+			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset}
+		})
+	}
+	return led
+}
+
+// capture is the applied state of a log at one time.
+type capture struct {
+	log     ids.LogID
+	history bucket.History
+	time    time.Time
+	encoded []byte
+	// mark is what the log reaches once this state is uploaded, and committed is what its entries have recorded.
+	mark        sequencer.UploadMark
+	committed   sequencer.Uploads
+	firstOffset uint64
+	retention   sequencer.Retention
+}
+
+// captureLog returns nil until the log's present history has begun. Before that entry, the state may be a part of two streams.
+func captureLog(local *node.Node, log ids.LogID) (*capture, error) {
+	saved, err := local.CaptureCheckpoint(log)
+	if err != nil {
+		return nil, err
+	}
+	state, err := apply.DecodeState(saved)
+	if err != nil || !state.Sequencer.HasHistory(state.Term) {
+		return nil, err
+	}
+	c := &capture{
+		log: log, history: bucket.History{Generation: uint32(state.Term >> 32), Nonce: state.Sequencer.HistoryNonce()},
+		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
+		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), retention: state.Sequencer.Settings().Retention,
+	}
+	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
+	return c, nil
+}
+
+func createMark(p store.Position) sequencer.UploadMark {
+	return sequencer.UploadMark{Byte: p.Byte, Offset: p.Offset, Timestamp: p.Timestamp, Hash: p.Hash}
+}
+
+func getPosition(m sequencer.UploadMark) store.Position {
+	return store.Position{Byte: m.Byte, Offset: m.Offset, Timestamp: m.Timestamp, Hash: m.Hash}
+}
+
+// isCoveredBy reports whether the objects up to uploaded restore as much as c would. The entry that records an upload raises
+// the index, and must not cause another.
+func (c *capture) isCoveredBy(uploaded sequencer.UploadMark) bool {
+	return !c.mark.IsAfter(uploaded) || (uploaded.Byte == c.mark.Byte && uploaded.StateHash == c.mark.StateHash)
+}
+
+// frameCopier moves frames from the local replicas into one object at a time.
+type frameCopier struct {
+	local       *node.Node
+	builder     bucket.Builder
+	objectBytes int
+	buffer      []byte
+}
+
+func (s *Service) newFrameCopier(local *node.Node) *frameCopier {
+	// Each uploading goroutine holds one object and its encoding.
+	return &frameCopier{local: local, objectBytes: int(s.budgetBytes / (2 * (1 + segmentWorkerCount)))}
+}
+
+func (f *frameCopier) isFull() bool { return f.builder.Size() >= f.objectBytes }
+
+// copyRange adds one range of c, from position from, until the object is full. It returns the range's mark, which is c.mark
+// once the range has the checkpoint.
+func (f *frameCopier) copyRange(ctx context.Context, c *capture, from store.Position) (sequencer.UploadMark, error) {
+	for isFirst := true; isFirst || (from.Byte < c.mark.Byte && !f.isFull()); isFirst = false {
+		chunk, err := f.readChunk(ctx, c, from)
+		// The log may have trimmed records while it had no backup. An internal log always does.
+		if err == nil && chunk.Start != from && (!isFirst || chunk.Start.Offset > c.firstOffset || chunk.Start.Byte > c.mark.Byte) {
+			err = fmt.Errorf("%w: the replica has no records from offset %d to %d", store.ErrTrimmed, from.Offset, chunk.Start.Offset)
+		}
+		if err != nil {
+			return sequencer.UploadMark{}, err
+		}
+		f.builder.AddFrames(c.log, c.history, c.time, chunk)
+		from = chunk.End
+	}
+	if from.Byte < c.mark.Byte {
+		return createMark(from), nil
+	}
+	f.builder.AddCheckpoint(c.mark.Index, c.encoded)
+	return c.mark, nil
+}
+
+// readChunk returns frames from position from on, up to the end of c at most.
+func (f *frameCopier) readChunk(ctx context.Context, c *capture, from store.Position) (store.Chunk, error) {
+	if from.Byte >= c.mark.Byte {
+		return store.Chunk{Start: from, End: from}, nil
+	}
+	sizeBytes := int(min(c.mark.Byte-from.Byte+exportMarginBytes, bucket.ChunkBytes, uint64(f.objectBytes)))
+	if cap(f.buffer) < sizeBytes {
+		f.buffer = make([]byte, sizeBytes)
+	}
+	chunk, err := f.local.ExportFrames(ctx, c.log, from, f.buffer[:0:sizeBytes])
+	if err == nil && chunk.Start.Byte <= c.mark.Byte && chunk.End.Byte > c.mark.Byte {
+		chunk.Frames, chunk.End = chunk.Frames[:c.mark.Byte-chunk.Start.Byte], getPosition(c.mark)
+	} else if err == nil && chunk.End == from {
+		err = fmt.Errorf("the replica ends at stream byte %d, before its captured state at %d", from.Byte, c.mark.Byte)
+	}
+	return chunk, err
+}
+
+// exportMarginBytes lets a direct read align both its ends, and still return all frames.
+const exportMarginBytes = 16 << 10
+
+// recordUpload adds the marks of an acknowledged upload of c to the log's progress, and proposes their entry.
+func (s *Service) recordUpload(local *node.Node, c *capture, marks sequencer.Uploads) {
+	progress := s.progress.update(c.log, c.history, func(p *logProgress) {
+		p.uploads, p.settledIndex = p.uploads.Merge(marks, time.Now().UnixNano()), 0
+	})
+	// A node that has lost the leadership proposes nothing, and the next leader repeats the upload.
+	local.RecordUploads(c.log, c.history.Nonce, progress.uploads.Merge(marks, 0))
+}

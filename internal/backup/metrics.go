@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+)
+
+var (
+	pendingAgeMetric = prometheus.NewDesc("weir_backup_oldest_pending_seconds",
+		"Age of the oldest committed record that is not in the object store, in the logs that the node leads.", nil, nil)
+	failingMetric = prometheus.NewDesc("weir_backup_failing",
+		"1 while the node's uploads fail, or it lacks the object store of its cluster.", nil, nil)
+	requestsMetric = prometheus.NewDesc("weir_backup_requests_total",
+		"Requests to the node's own object store, with every retry.", []string{"method"}, nil)
+	failedRequestsMetric = prometheus.NewDesc("weir_backup_failed_requests_total", "Those of them without a definite answer.", nil, nil)
+	writtenBytesMetric   = prometheus.NewDesc("weir_backup_written_bytes_total", "Size of the uploaded objects.", nil, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{pendingAgeMetric, failingMetric, requestsMetric, failedRequestsMetric, writtenBytesMetric} {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (s *Service) Collect(metrics chan<- prometheus.Metric) {
+	status := s.GetStatus()
+	metrics <- prometheus.MustNewConstMetric(pendingAgeMetric, prometheus.GaugeValue, status.OldestPendingSeconds)
+	metrics <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, float64(min(len(status.Error), 1)))
+	var counts objectstore.Counts
+	if store := s.store.Load(); store != nil {
+		counts = (*store).Counts()
+	}
+	for method, count := range map[string]int64{
+		"put": counts.PutRequests, "get": counts.GetRequests, "list": counts.ListRequests, "delete": counts.DeleteRequests,
+	} {
+		metrics <- prometheus.MustNewConstMetric(requestsMetric, prometheus.CounterValue, float64(count), method)
+	}
+	metrics <- prometheus.MustNewConstMetric(failedRequestsMetric, prometheus.CounterValue, float64(counts.FailedRequests))
+	metrics <- prometheus.MustNewConstMetric(writtenBytesMetric, prometheus.CounterValue, float64(counts.WrittenBytes))
+}

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// A log gets segment objects once tail objects have segmentBytes of it, or data that is segmentAge old. The age trades
+	// requests against the tail objects that a restore must read; see journal/backup.md.
+	segmentBytes = 64 << 20
+	segmentAge   = 3 * time.Hour
+	// Retention waits for segment objects, so a lower retention lowers those limits, down to these.
+	minSegmentBytes = 256 << 10
+	minSegmentAge   = 30 * time.Second
+)
+
+// logProgress is what a leader knows about the uploads of one log.
+type logProgress struct {
+	history bucket.History
+	// uploads has the committed marks, and those of this node's acknowledged uploads.
+	uploads sequencer.Uploads
+	// endByte and retention are those of the last capture.
+	endByte   uint64
+	retention sequencer.Retention
+	// settledIndex is an applied index at which the log needs no tail object and no entry, or 0.
+	settledIndex uint64
+	// segmentTime is the earliest time of the next segment upload. isUploadingSegment excludes a concurrent one.
+	segmentTime        time.Time
+	isUploadingSegment bool
+}
+
+// hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log.
+func (p *logProgress) hasBacklog() bool { return p.endByte >= p.uploads.GetEnd().Byte+segmentBytes }
+
+func (p *logProgress) needsSegment(now time.Time) bool {
+	if p.isUploadingSegment || now.Before(p.segmentTime) {
+		return false
+	}
+	limitBytes := min(max(cmp.Or(p.retention.MaxBytes, segmentBytes), minSegmentBytes), segmentBytes)
+	maxAge := min(max(cmp.Or(p.retention.MaxAge, segmentAge), minSegmentAge), segmentAge)
+	// A step of the wall clock can only move the upload.
+	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
+	return p.endByte >= p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld)
+}
+
+// progressTable has the logs that the node leads.
+type progressTable struct {
+	mutex sync.Mutex
+	logs  map[ids.LogID]*logProgress
+}
+
+// get returns a copy of the progress of log, or the zero value.
+func (t *progressTable) get(log ids.LogID) logProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if progress := t.logs[log]; progress != nil {
+		return *progress
+	}
+	return logProgress{}
+}
+
+// update calls change unless log has left the table or history, and returns the result.
+func (t *progressTable) update(log ids.LogID, history bucket.History, change func(*logProgress)) logProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress := t.logs[log]
+	if progress == nil || progress.history != history {
+		return logProgress{}
+	}
+	change(progress)
+	return *progress
+}
+
+// addCapture merges what the log has committed into its progress, and returns the result.
+func (t *progressTable) addCapture(c *capture) logProgress {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	progress := t.logs[c.log]
+	if progress == nil || progress.history != c.history {
+		progress = &logProgress{history: c.history, uploads: c.committed}
+		t.logs[c.log] = progress
+	}
+	progress.uploads = progress.uploads.Merge(c.committed, c.time.UnixNano())
+	progress.endByte, progress.retention = max(progress.endByte, c.mark.Byte), c.retention
+	return *progress
+}
+
+// keepOnly forgets the logs that are not in led.
+func (t *progressTable) keepOnly(led map[ids.LogID]ledLog) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.logs, func(log ids.LogID, _ *logProgress) bool { return led[log] == ledLog{} })
+}
+
+// startSegment returns a log that needs a segment upload, or 0. A log with a backlog goes first, because no tail object has its
+// records, and of those the smallest. The caller ends the upload with finishSegment.
+func (t *progressTable) startSegment(now time.Time) (selected ids.LogID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var best *logProgress
+	for log, progress := range t.logs {
+		if !progress.needsSegment(now) {
+			continue
+		}
+		if best == nil || (progress.hasBacklog() && (!best.hasBacklog() ||
+			progress.endByte-progress.uploads.Segment.Byte < best.endByte-best.uploads.Segment.Byte)) {
+			selected, best = log, progress
+		}
+	}
+	if best != nil {
+		best.isUploadingSegment = true
+	}
+	return selected
+}
+
+// finishSegment keeps a log whose uploads fail from excluding the others.
+func (t *progressTable) finishSegment(log ids.LogID, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if progress := t.logs[log]; progress != nil {
+		progress.isUploadingSegment, progress.segmentTime = false, now.Add(tailInterval/2)
+	}
+}

@@ -1,0 +1,174 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/envelope"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// Request selects a state of a backup.
+type Request struct {
+	StoreURL string
+	// ClusterID may be empty if only one cluster in the store has the requested logs.
+	ClusterID string
+	// TargetClusterID is that of the running cluster, whose own backup is not chosen for a restore of all logs.
+	TargetClusterID string
+	// Log is empty for all logs.
+	Log string
+	// ToTime is zero for the latest state.
+	ToTime time.Time
+	// ReadConcurrency, unless it is 0, is the number of logs at a time whose frames are all read and verified.
+	ReadConcurrency int
+}
+
+// Plan is what a restore would create.
+type Plan struct {
+	Source *bucket.Bucket
+	// Latest is the newest catalog of the source, whatever the requested time. It has the revocations of tokens.
+	Latest *catalog.State
+	// Logs is ordered by ID.
+	Logs           []LogPlan
+	DamagedObjects []string
+
+	request Request
+	// laterLogs were created around the requested time, and count only if they have records before it.
+	laterLogs map[ids.LogID]bool
+}
+
+// MakePlan reads the catalog and the checkpoints that request selects.
+func MakePlan(ctx context.Context, objects objectstore.Store, options envelope.Options, request Request) (*Plan, error) {
+	plan, err := selectSource(ctx, objects, options, request)
+	if err != nil {
+		return nil, err
+	}
+	selected := map[ids.LogID]bool{}
+	for _, log := range plan.Logs {
+		selected[log.Log.ID] = true
+	}
+	index, err := plan.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] })
+	if err != nil {
+		return nil, err
+	}
+	plan.DamagedObjects = index.DamagedObjects
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(request.ReadConcurrency, bucket.Concurrency))
+	for position := range plan.Logs {
+		log := &plan.Logs[position]
+		group.Go(func() error {
+			state, err := plan.planLog(ctx, index, log)
+			if state != nil && request.ReadConcurrency > 0 {
+				err = state.ReadFrames(ctx, state.Start, func(store.Chunk) error { return nil })
+			}
+			if err != nil && !isLoss(err) {
+				return fmt.Errorf("log %q: %w", log.Log.Name, err)
+			}
+			log.Err = err
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	plan.Logs = slices.DeleteFunc(plan.Logs, func(log LogPlan) bool { return plan.laterLogs[log.Log.ID] && log.Origin == nil && log.Err == nil })
+	return plan, nil
+}
+
+// selectSource never guesses between clusters, because the one that has uploaded last may be a rehearsal.
+func selectSource(ctx context.Context, objects objectstore.Store, options envelope.Options, request Request) (*Plan, error) {
+	clusterIDs, err := bucket.ListClusters(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	var plans []*Plan
+	var descriptions []string
+	for _, id := range clusterIDs {
+		isSkipped := request.Log == "" && id == request.TargetClusterID
+		if request.ClusterID != "" {
+			isSkipped = id != request.ClusterID
+		}
+		if isSkipped {
+			continue
+		}
+		plan := &Plan{Source: bucket.New(objects, options, id), request: request, laterLogs: map[ids.LogID]bool{}}
+		changeTime, err := plan.selectLogs(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("read the backup of cluster %s: %w", id, err)
+		}
+		if len(plan.Logs) > 0 || (request.ClusterID != "" && request.Log == "" && plan.Latest != nil) {
+			plans = append(plans, plan)
+			descriptions = append(descriptions,
+				fmt.Sprintf("%s (%d logs, catalog of %s)", id, len(plan.Latest.Logs()), changeTime.UTC().Format(time.RFC3339)))
+		}
+	}
+	switch {
+	case len(plans) == 1:
+		return plans[0], nil
+	case len(plans) > 1:
+		return nil, fmt.Errorf("%w: %s has the backups of several clusters; select one with --cluster-id: %s",
+			catalog.ErrPrecondition, request.StoreURL, strings.Join(descriptions, ", "))
+	case request.Log != "":
+		return nil, fmt.Errorf("%w: no backup in %s has %q at that time; a deleted log needs --to-time, and the clusters there are %v",
+			catalog.ErrLogNotFound, request.StoreURL, request.Log, clusterIDs)
+	}
+	return nil, fmt.Errorf("%w: %s has no matching backup with logs; the clusters there are %v", catalog.ErrPrecondition, request.StoreURL, clusterIDs)
+}
+
+// selectLogs sets Latest and Logs, unless the source has no catalog. It returns the time of Latest.
+func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error) {
+	if err := p.Source.CheckMarker(ctx); err != nil {
+		return changeTime, err
+	}
+	objects, err := p.Source.ListCatalogs(ctx)
+	if err != nil || len(objects) == 0 {
+		return changeTime, err
+	}
+	if p.Latest, err = p.Source.ReadCatalog(ctx, objects[0]); err != nil {
+		return changeTime, err
+	}
+	current := slices.IndexFunc(objects, func(object bucket.Object) bool {
+		return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime)
+	})
+	if current < 0 {
+		current = len(objects)
+	}
+	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
+	names := map[string]bool{}
+	for _, index := range []int{current, current - 1} {
+		if index < 0 || index == len(objects) {
+			continue
+		}
+		state := p.Latest
+		if index > 0 {
+			if state, err = p.Source.ReadCatalog(ctx, objects[index]); err != nil {
+				return changeTime, err
+			}
+		}
+		for _, log := range state.Logs() {
+			if !log.Deleting && !names[log.Name] && (p.request.Log == "" || log.Name == p.request.Log) {
+				names[log.Name], p.laterLogs[log.ID] = true, index != current
+				p.addLog(log)
+			}
+		}
+	}
+	return objects[0].Time, nil
+}
+
+func (p *Plan) addLog(log *catalog.Log) {
+	source := catalog.RestoreSource{Log: log}
+	if latest := p.Latest.Log(log.ID); latest != nil {
+		source.MaxOffset = latest.MinOffset()
+	}
+	p.Logs = append(p.Logs, LogPlan{RestoreSource: source})
+}

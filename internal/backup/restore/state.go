@@ -1,0 +1,146 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const (
+	// indexShift turns a checkpoint's index into one beyond all that the source can have reached after it. Clients hold
+	// such indexes, as the revisions of cursors and the starts of producers.
+	indexShift = 40
+	// generationShift splits a Raft term; see raft.IsForcedTerm.
+	generationShift = 32
+)
+
+// State is the first state of a restored log.
+type State struct {
+	apply.State
+	// Start is a position from which stream has all retained records.
+	Start  store.Position
+	stream *bucket.Stream
+	// baseIndex is that of the uploaded checkpoint from which the state was built, or 0.
+	baseIndex uint64
+}
+
+// ReadFrames passes the frames of s from position from on to handle. It fails unless they end at the position of s.
+func (s *State) ReadFrames(ctx context.Context, from store.Position, handle func(store.Chunk) error) error {
+	err := s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) error {
+		from = chunk.End
+		return handle(chunk)
+	})
+	if err == nil && from != s.Extent.End {
+		err = fmt.Errorf("%w: the frames end at %+v, and their checkpoint at %+v", store.ErrDiverged, from, s.Extent.End)
+	}
+	return err
+}
+
+func (s *State) computeHash() uint64 {
+	return xxh3.Hash(s.Sequencer.Encode(store.AppendPosition(nil, s.Extent.End)))
+}
+
+// listCheckpoints returns the ranges of stream that have a checkpoint, the latest first.
+func listCheckpoints(stream *bucket.Stream) []bucket.Range {
+	ranges := slices.DeleteFunc(slices.Clone(stream.Ranges), func(r bucket.Range) bool { return r.CheckpointIndex == 0 })
+	slices.SortStableFunc(ranges, func(a, b bucket.Range) int { return cmp.Compare(b.CheckpointIndex, a.CheckpointIndex) })
+	return ranges
+}
+
+// loadCheckpoint returns the state in base, and fails with bucket.ErrGap unless stream has its records.
+func loadCheckpoint(ctx context.Context, source *bucket.Bucket, stream *bucket.Stream, base bucket.Range) (*State, error) {
+	encoded, err := source.ReadCheckpoint(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := checkpoint.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	state := &State{stream: stream, baseIndex: decoded.Index}
+	if state.State, err = apply.DecodeState(decoded); err != nil {
+		return nil, err
+	}
+	state.Start, err = stream.FindStart(ctx, state.Sequencer.FirstOffset(), state.Extent.End)
+	return state, err
+}
+
+// loadBeginning returns the state before the first frame of stream.
+func loadBeginning(ctx context.Context, source *bucket.Bucket, stream *bucket.Stream) (*State, error) {
+	first, err := source.CompleteRange(ctx, stream.Ranges[0])
+	state := &State{stream: stream, Start: first.Start}
+	state.Sequencer, state.Extent = &sequencer.AppliedState{}, store.Extent{Start: first.Start, End: first.Start}
+	return state, err
+}
+
+var errReplayEnded = errors.New("the replay has reached its last frame")
+
+// finish advances s over the following frames for which isIncluded is true, and begins another history.
+func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(store.FrameInfo) bool) error {
+	replay, hasFrames := apply.StartReplay(s.State), false
+	err := s.stream.ReadFrames(ctx, s.Extent.End, endByte, func(chunk store.Chunk) (err error) {
+		_, visitErr := chunk.VisitFrames(func(frame store.FrameInfo) bool {
+			err = errReplayEnded
+			if isIncluded(frame) {
+				err, hasFrames = replay.AddFrame(frame), true
+			}
+			return err == nil
+		})
+		return cmp.Or(err, visitErr)
+	})
+	if err != nil && !errors.Is(err, errReplayEnded) {
+		return err
+	}
+	index := (s.baseIndex>>indexShift + 1) << indexShift
+	if hasFrames {
+		s.State = replay.Finish(index)
+	}
+	s.Index, s.Term = index, (uint64(s.stream.History.Generation)+1)<<generationShift
+	s.Sequencer.EndHistory()
+	return nil
+}
+
+// BuildState returns the state that origin names. index must have the log of origin.
+func BuildState(ctx context.Context, source *bucket.Bucket, index *bucket.Index, origin *catalog.Origin) (*State, error) {
+	ranges, err := index.ListRanges(ctx, origin.LogID)
+	if err != nil {
+		return nil, err
+	}
+	streams := source.SplitHistories(slices.DeleteFunc(ranges, func(r bucket.Range) bool { return r.History.Nonce != origin.HistoryNonce }))
+	err = fmt.Errorf("the backup of cluster %s no longer has the planned state of its log %d", origin.ClusterID, origin.LogID)
+	if len(streams) == 0 {
+		return nil, err
+	}
+	var state *State
+	if origin.CheckpointIndex == 0 {
+		state, err = loadBeginning(ctx, source, streams[0])
+	}
+	for _, base := range listCheckpoints(streams[0]) {
+		if base.CheckpointIndex == origin.CheckpointIndex && err != nil {
+			state, err = loadCheckpoint(ctx, source, streams[0], base)
+		}
+	}
+	if err == nil {
+		err = state.finish(ctx, origin.EndByte, func(store.FrameInfo) bool { return true })
+	}
+	if err != nil {
+		return nil, err
+	}
+	if hash := state.computeHash(); hash != origin.StateHash {
+		return nil, fmt.Errorf("the restored state of log %d has the hash %x, and its plan %x", origin.LogID, hash, origin.StateHash)
+	}
+	state.Configuration = raft.Configuration{Voters: slices.Sorted(slices.Values(origin.Voters))}
+	return state, nil
+}

@@ -1,0 +1,256 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/restore"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/sys/timer"
+)
+
+const (
+	// tailInterval leaves as much again for the upload, so that a lost cluster loses at most 10 s of records.
+	tailInterval = 5 * time.Second
+	// pollInterval is how often a node looks for its cluster, and for logs to restore.
+	pollInterval = 500 * time.Millisecond
+	// checkInterval is how often a node checks that its URL still reaches the cluster's store.
+	checkInterval = time.Minute
+)
+
+// Service is the backup of one node.
+type Service struct {
+	member      *cluster.Cluster
+	stores      *StoreOpener
+	logger      *slog.Logger
+	budgetBytes int64
+
+	// bucket is nil unless the last check of the store has passed.
+	bucket atomic.Pointer[bucket.Bucket]
+	// store is set once, and counts the requests.
+	store    atomic.Pointer[objectstore.Store]
+	isProbed bool
+	progress progressTable
+	// segmentRequests wakes the goroutines that upload segment objects.
+	segmentRequests chan struct{}
+	failures        failureTable
+	pendingTimes    pendingTimeCache
+
+	restoringCount atomic.Int64
+	restoredBytes  atomic.Uint64
+}
+
+// New returns the backup of the node that member runs, which has memoryLimit.
+func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger *slog.Logger) *Service {
+	return &Service{
+		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
+		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
+		failures: failureTable{logger: logger},
+	}
+}
+
+// Run uploads and restores until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() { s.restoreReplicas(ctx) })
+	if s.stores.URL != "" {
+		jobs.Go(func() { s.watchStore(ctx) })
+		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.uploadTails) })
+		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
+		jobs.Go(func() { s.repeatJob(ctx, jobCollection, collectionInterval, s.newCollector().collect) })
+		for range segmentWorkerCount {
+			jobs.Go(func() { s.uploadSegments(ctx) })
+		}
+	}
+	jobs.Wait()
+	if store := s.store.Load(); store != nil {
+		(*store).Close()
+	}
+}
+
+// repeatJob starts run every interval, while the store is usable.
+func (s *Service) repeatJob(ctx context.Context, kind job, interval time.Duration, run func(context.Context, *bucket.Bucket) error) {
+	for delay := time.Duration(0); timer.Wait(ctx, delay); {
+		delay = pollInterval
+		if target := s.bucket.Load(); target != nil {
+			startTime := time.Now()
+			s.failures.recordResult(ctx, kind, run(ctx, target))
+			delay = interval - time.Since(startTime)
+		}
+	}
+}
+
+func (s *Service) isCatalogLeader() bool {
+	local := s.member.Node()
+	return local != nil && local.Leader(ids.CatalogLog) == s.member.NodeID()
+}
+
+// newCatalogUploader returns a job that uploads the catalog after each change that concerns a restore.
+func (s *Service) newCatalogUploader() func(context.Context, *bucket.Bucket) error {
+	var uploaded *catalog.State
+	return func(ctx context.Context, target *bucket.Bucket) error {
+		state := s.member.Catalog()
+		if !s.isCatalogLeader() {
+			uploaded = nil
+			return nil
+		}
+		if uploaded == nil || !state.IsSameForBackup(uploaded) {
+			if err := target.PutCatalog(ctx, state); err != nil {
+				return err
+			}
+		}
+		uploaded = state
+		return nil
+	}
+}
+
+// watchStore sets s.bucket. A store that merely does not answer stays in use, since each upload shows that by itself.
+func (s *Service) watchStore(ctx context.Context) {
+	for delay := time.Duration(0); timer.Wait(ctx, delay); {
+		if delay = pollInterval; !s.member.Ready() {
+			continue
+		}
+		err := s.checkStore(ctx)
+		if err != nil && errors.Is(err, objectstore.ErrUnknown) && s.bucket.Load() != nil {
+			delay = tailInterval
+			continue
+		}
+		s.failures.recordResult(ctx, jobCheck, err)
+		if delay = checkInterval; err != nil {
+			s.bucket.Store(nil)
+			delay = tailInterval
+		}
+	}
+}
+
+// checkStore writes nothing to a store of another identity, or with another key.
+func (s *Service) checkStore(ctx context.Context) error {
+	state := s.member.Catalog()
+	if err := state.RequireClusterVersion("--object-store", ids.ClusterVersion4); err != nil {
+		return err
+	}
+	store, err := s.getStore(ctx, state)
+	if err != nil {
+		return err
+	}
+	identity, err := objectstore.ReadIdentity(ctx, store)
+	if errors.Is(err, objectstore.ErrNotFound) && state.ObjectStore == "" {
+		identity, err = objectstore.CreateIdentity(ctx, store)
+	} else if errors.Is(err, objectstore.ErrNotFound) {
+		return s.newWrongStoreError("no identity", state)
+	}
+	if err != nil {
+		return err
+	} else if state.ObjectStore != "" && state.ObjectStore != identity.String() {
+		return s.newWrongStoreError("the identity "+identity.String(), state)
+	} else if target := s.bucket.Load(); target != nil && target.ClusterID() == state.ClusterID && state.ObjectStore != "" {
+		return nil
+	}
+	target := bucket.New(store, s.stores.getEnvelopeOptions(), state.ClusterID)
+	markerErr := target.CheckMarker(ctx)
+	if markerErr != nil && (!errors.Is(markerErr, objectstore.ErrNotFound) || state.ObjectStore != "") {
+		return fmt.Errorf("open the backup of cluster %s: %w", state.ClusterID, markerErr)
+	}
+	if !s.isProbed {
+		if err := objectstore.Probe(ctx, store); err != nil {
+			return err
+		}
+		s.isProbed = true
+	}
+	if state.ObjectStore == "" {
+		if err := s.beginBackup(ctx, target, identity.String()); err != nil {
+			return err
+		}
+	}
+	s.bucket.Store(target)
+	s.logger.Info("uploading to the object store", "url", s.stores.URL, "identity", identity, "encrypted", s.stores.Keyring != nil)
+	return nil
+}
+
+func (s *Service) getStore(ctx context.Context, state *catalog.State) (objectstore.Store, error) {
+	if store := s.store.Load(); store != nil {
+		return *store, nil
+	}
+	access := objectstore.ReadWrite
+	if state.ObjectStore == "" {
+		access = objectstore.Create
+	}
+	store, err := s.stores.openStore(ctx, s.stores.URL, access)
+	if err == nil {
+		s.store.Store(&store)
+	}
+	return store, err
+}
+
+// beginBackup records identity in the catalog, unless another node has.
+func (s *Service) beginBackup(ctx context.Context, target *bucket.Bucket, identity string) error {
+	if err := target.PutMarker(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tailInterval)
+	defer cancel()
+	_, err := s.member.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		switch state.ObjectStore {
+		case "":
+			return catalog.Delta{ObjectStore: identity}, nil
+		case identity:
+			return catalog.Delta{}, nil
+		}
+		return catalog.Delta{}, s.newWrongStoreError("the identity "+identity, state)
+	})
+	return err
+}
+
+func (s *Service) newWrongStoreError(actual string, state *catalog.State) error {
+	return fmt.Errorf("%w: %s has %s, and the cluster's backup is in the store with the identity %s",
+		objectstore.ErrWrongStore, s.stores.URL, actual, state.ObjectStore)
+}
+
+// URL returns that of the node's own store, or "".
+func (s *Service) URL() string { return s.stores.URL }
+
+// Endpoint returns the node's S3 endpoint, or "".
+func (s *Service) Endpoint() string { return s.stores.Endpoint }
+
+// PlanRestore reads what request selects. If readsFrames is true, it also reads and verifies all frames.
+func (s *Service) PlanRestore(ctx context.Context, request restore.Request, readsFrames bool) (*restore.Plan, error) {
+	store, err := s.stores.openStore(ctx, request.StoreURL, objectstore.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	if readsFrames {
+		request.ReadConcurrency = s.computeReaderCount()
+	}
+	return restore.MakePlan(ctx, store, s.stores.getEnvelopeOptions(), request)
+}
+
+func (s *Service) computeReaderCount() int { return int(max(s.budgetBytes/readerBytes, 1)) }
+
+// WaitForCatalog waits up to timeout until the node's own store has a catalog object that is as good as expected, or later.
+func (s *Service) WaitForCatalog(ctx context.Context, expected *catalog.State, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for delay := time.Duration(0); timer.Wait(ctx, delay); delay = pollInterval {
+		target := s.bucket.Load()
+		if target == nil {
+			continue
+		}
+		if objects, _ := target.ListCatalogs(ctx); len(objects) > 0 {
+			uploaded, err := target.ReadCatalog(ctx, objects[0])
+			if err == nil && (!expected.Position().IsAfter(uploaded.Position()) || expected.IsSameForBackup(uploaded)) {
+				return
+			}
+		}
+	}
+}

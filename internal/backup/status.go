@@ -1,0 +1,124 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// job is one of the activities of a Service, in the order in which their failures are reported.
+type job int
+
+const (
+	jobCheck job = iota
+	jobTails
+	jobSegments
+	jobCatalog
+	jobCollection
+	jobRestore
+	jobCount
+)
+
+var jobNames = [jobCount]string{
+	"check the object store", "upload a tail object", "upload a segment object", "upload the catalog", "delete old objects",
+	"restore a replica",
+}
+
+// failureTable has the last result of each job.
+type failureTable struct {
+	logger *slog.Logger
+	mutex  sync.Mutex
+	errs   [jobCount]error
+}
+
+// recordResult logs only the first of consecutive failures.
+func (t *failureTable) recordResult(ctx context.Context, kind job, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil && t.errs[kind] == nil {
+		t.logger.Error("cannot "+jobNames[kind]+"; retrying", "error", err)
+	} else if err == nil && t.errs[kind] != nil {
+		t.logger.Info("can " + jobNames[kind] + " again")
+	}
+	t.errs[kind] = err
+}
+
+// describeFirst returns the first failure of the jobs from first to last, or "".
+func (t *failureTable) describeFirst(first, last job) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for kind := first; kind <= last; kind++ {
+		if t.errs[kind] != nil {
+			return fmt.Sprintf("cannot %s: %v", jobNames[kind], t.errs[kind])
+		}
+	}
+	return ""
+}
+
+// GetStatus describes the logs that the node leads now. It depends on no job, so it is right while they hang.
+func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
+	status := &weirv1.NodeBackupStatus{
+		Node: s.member.Name(), ObjectStore: s.stores.URL, Error: s.failures.describeFirst(jobCheck, jobCollection),
+		RestoreError: s.failures.describeFirst(jobRestore, jobRestore), RestoringReplicaCount: uint32(s.restoringCount.Load()),
+		RestoredBytes: s.restoredBytes.Load(),
+	}
+	local := s.member.Node()
+	if local == nil || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
+		return status
+	}
+	if s.stores.URL == "" {
+		status.Error = "the cluster has a backup, but the node runs without --object-store"
+	}
+	led := s.listLedLogs(local)
+	status.LedLogCount = uint32(len(led))
+	for log, state := range led {
+		if offset := max(state.uploadedOffset, s.progress.get(log).uploads.GetEnd().Offset); offset < state.nextOffset {
+			status.PendingLogCount++
+			age := time.Since(s.pendingTimes.findTime(local, log, offset))
+			status.OldestPendingSeconds = max(status.OldestPendingSeconds, age.Seconds())
+		}
+	}
+	s.pendingTimes.keepOnly(led)
+	return status
+}
+
+// pendingTimeCache has the timestamp of the first record of each log that is not uploaded.
+type pendingTimeCache struct {
+	records sync.Map
+}
+
+type pendingRecord struct {
+	offset uint64
+	time   time.Time
+}
+
+// findTime returns the timestamp of the first record from offset on. For one that it cannot read, which is usually one that is
+// not applied yet, it returns the time of the first call.
+func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset uint64) time.Time {
+	if cached, found := c.records.Load(log); found && cached.(pendingRecord).offset == offset {
+		return cached.(pendingRecord).time
+	}
+	pending := pendingRecord{offset: offset, time: time.Now()}
+	if timestamp, found := local.FindTimestamp(log, offset); found {
+		pending.time = time.Unix(0, timestamp)
+	}
+	c.records.Store(log, pending)
+	return pending.time
+}
+
+func (c *pendingTimeCache) keepOnly(led map[ids.LogID]ledLog) {
+	for log := range c.records.Range {
+		if led[log.(ids.LogID)] == (ledLog{}) {
+			c.records.Delete(log)
+		}
+	}
+}

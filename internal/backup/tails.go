@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/engine"
+)
+
+// tailRound uploads what the led logs have applied since the last round, usually as one object.
+type tailRound struct {
+	*Service
+	*frameCopier
+	target *bucket.Bucket
+	// ranges describes the content of the copier's object.
+	ranges []tailRange
+	// logErr is the first failure that has concerned only one log.
+	logErr error
+}
+
+type tailRange struct {
+	capture *capture
+	mark    sequencer.UploadMark
+}
+
+func (s *Service) uploadTails(ctx context.Context, target *bucket.Bucket) error {
+	local := s.member.Node()
+	if local == nil {
+		return nil
+	}
+	defer s.requestSegments()
+	led := s.listLedLogs(local)
+	s.progress.keepOnly(led)
+	round := &tailRound{Service: s, frameCopier: s.newFrameCopier(local), target: target}
+	for _, log := range slices.Sorted(maps.Keys(led)) {
+		if s.progress.get(log).settledIndex == led[log].appliedIndex {
+			continue
+		}
+		if err := round.addLog(ctx, log); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(round.putObject(ctx), round.logErr)
+}
+
+// addLog returns only the errors of the object store.
+func (r *tailRound) addLog(ctx context.Context, log ids.LogID) error {
+	c, err := captureLog(r.local, log)
+	if c == nil {
+		r.recordLogError(log, err)
+		return nil
+	}
+	progress := r.progress.addCapture(c)
+	mark := progress.uploads.GetEnd()
+	if c.isCoveredBy(mark) {
+		r.settleLog(c, progress.uploads)
+		return nil
+	}
+	for !progress.hasBacklog() && mark != c.mark {
+		if mark, err = r.copyRange(ctx, c, getPosition(mark)); err != nil {
+			r.recordLogError(log, err)
+			return nil
+		}
+		r.ranges = append(r.ranges, tailRange{capture: c, mark: mark})
+		if r.isFull() {
+			if err := r.putObject(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// settleLog repeats the entry for uploads until the log has it. Later rounds then skip the log until it applies another.
+func (r *tailRound) settleLog(c *capture, uploads sequencer.Uploads) {
+	if uploads.Tail != c.committed.Tail || uploads.Segment != c.committed.Segment {
+		r.local.RecordUploads(c.log, c.history.Nonce, uploads)
+		return
+	}
+	r.progress.update(c.log, c.history, func(p *logProgress) {
+		if p.uploads.Segment == uploads.Segment {
+			p.settledIndex = c.mark.Index
+		}
+	})
+}
+
+func (r *tailRound) recordLogError(log ids.LogID, err error) {
+	// A replica that has been deleted meanwhile needs no upload.
+	if err != nil && r.logErr == nil && !errors.Is(err, engine.ErrUnknownLog) {
+		r.logErr = fmt.Errorf("read log_id=%d: %w", log, err)
+	}
+}
+
+func (r *tailRound) putObject(ctx context.Context) error {
+	if len(r.ranges) == 0 {
+		return nil
+	}
+	if err := r.target.PutTail(ctx, r.member.NodeID(), &r.builder); err != nil {
+		return err
+	}
+	for _, uploaded := range r.ranges {
+		r.recordUpload(r.local, uploaded.capture, sequencer.Uploads{Tail: uploaded.mark})
+	}
+	r.ranges = nil
+	return nil
+}

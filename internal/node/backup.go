@@ -1,0 +1,65 @@
+package node
+
+// This file has what package backup needs of the replicas and their stores.
+
+import (
+	"context"
+	"math"
+
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// CaptureCheckpoint returns the applied state of the local replica of log.
+func (n *Node) CaptureCheckpoint(log ids.LogID) (checkpoint.Checkpoint, error) {
+	captured, _, err := n.engine.Snapshot(log)
+	return captured, err
+}
+
+// ExportFrames is engine.Engine.Export through the disk scheduler.
+func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+	err = n.disk.Run(ctx, iosched.Snapshot, int64(cap(buffer)), func() (err error) {
+		chunk, err = n.engine.Export(log, from, buffer)
+		return err
+	})
+	n.reportDamage(log, err)
+	return chunk, err
+}
+
+// FindTimestamp returns that of the first applied record of log from offset on, if the local replica can read it.
+func (n *Node) FindTimestamp(log ids.LogID, offset uint64) (timestamp int64, found bool) {
+	records, _ := n.engine.Read(log, max(offset, n.engine.GetFirstOffset(log)), math.MaxUint64, 1, 1)
+	if len(records) == 0 {
+		return 0, false
+	}
+	return records[0].Timestamp, true
+}
+
+// RecordUploads queues a call of replica.Replica.RecordUploads.
+func (n *Node) RecordUploads(log ids.LogID, historyNonce uint64, uploads sequencer.Uploads) {
+	if hosted := n.FindReplica(log); hosted != nil {
+		hosted.Post(func(r *replica.Replica) { r.RecordUploads(historyNonce, uploads) })
+	}
+}
+
+// FindImportPosition returns the end of the frames that the local replica of log has stored.
+func (n *Node) FindImportPosition(log ids.LogID) (store.Position, error) {
+	return n.engine.ImportPosition(log)
+}
+
+// ImportFrames is engine.Engine.Import through the disk scheduler.
+func (n *Node) ImportFrames(ctx context.Context, log ids.LogID, chunk store.Chunk) error {
+	return n.disk.Run(ctx, iosched.Snapshot, int64(len(chunk.Frames)), func() error {
+		_, err := n.engine.Import(ctx, log, chunk)
+		return err
+	})
+}
+
+// InstallRestored starts the empty replica of log at restored, whose frames it has imported.
+func (n *Node) InstallRestored(ctx context.Context, log ids.LogID, restored checkpoint.Checkpoint) error {
+	return n.engine.Install(ctx, log, restored)
+}

@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	grpcstatus "google.golang.org/grpc/status"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/backup/restore"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/sys/timer"
+)
+
+const (
+	// backupStatusTimeout lets a node read the first pending record of each of its logs.
+	backupStatusTimeout = 5 * time.Second
+	backupPollInterval  = 500 * time.Millisecond
+	// uploadTimeout is how long VerifyBackup waits for the records that were committed when it began.
+	uploadTimeout     = 30 * time.Second
+	maxListedFailures = 1000
+)
+
+// GetBackupStatus reports how far the object store lags behind the logs.
+func (s *Service) GetBackupStatus(ctx context.Context, request *weirv1.GetBackupStatusRequest) (*weirv1.GetBackupStatusResponse, error) {
+	if _, err := s.getLocalNode(); err != nil {
+		return nil, err
+	}
+	state := s.cluster.Catalog()
+	response := &weirv1.GetBackupStatusResponse{Enabled: state.ObjectStore != ""}
+	if request.Local {
+		response.Nodes = append(response.Nodes, s.Backup.GetStatus())
+		return response, nil
+	}
+	response.Nodes = s.collectBackupStatuses(ctx, state)
+	unreportedCount := len(state.Logs())
+	for _, node := range response.Nodes {
+		response.OldestPendingSeconds = max(response.OldestPendingSeconds, node.OldestPendingSeconds)
+		response.PendingLogCount += node.PendingLogCount
+		unreportedCount -= int(node.LedLogCount)
+	}
+	if response.Enabled {
+		response.UnreportedLogCount = uint32(max(unreportedCount, 0))
+	}
+	return response, nil
+}
+
+// collectBackupStatuses returns a status for each present node of state, in name order.
+func (s *Service) collectBackupStatuses(ctx context.Context, state *catalog.State) (statuses []*weirv1.NodeBackupStatus) {
+	nodes := slices.DeleteFunc(state.Nodes(), func(node *catalog.Node) bool { return node.State == catalog.NodeReplaced })
+	slices.SortFunc(nodes, catalog.CompareNodeNames)
+	nodeIDs := make([]ids.NodeID, len(nodes))
+	for index, node := range nodes {
+		nodeIDs[index] = node.ID
+	}
+	responses, errs := rpc.CallNodes(ctx, nodeIDs, backupStatusTimeout,
+		func(ctx context.Context, id ids.NodeID) (*weirv1.GetBackupStatusResponse, error) {
+			client, err := s.dialNode(id)
+			if err != nil {
+				return nil, err
+			}
+			return client.GetBackupStatus(ctx, &weirv1.GetBackupStatusRequest{Local: true})
+		})
+	for _, node := range nodes {
+		if reported := responses[node.ID].GetNodes(); len(reported) == 1 {
+			statuses = append(statuses, reported[0])
+		} else {
+			statuses = append(statuses, &weirv1.NodeBackupStatus{Node: node.Name, Error: "no answer: " + grpcstatus.Convert(errs[node.ID]).Message()})
+		}
+	}
+	return statuses
+}
+
+// VerifyBackup checks that the objects alone restore each log with the records that were committed when the call began.
+func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupRequest) (*weirv1.VerifyBackupResponse, error) {
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err == nil && (state.ObjectStore == "" || s.Backup.URL() == "") {
+		err = fmt.Errorf("%w: node %s has no backup; 'weir backup status' shows the cause", catalog.ErrPrecondition, s.cluster.Name())
+	}
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	expectedOffsets := s.waitForUploads(ctx, state)
+	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
+	s.Backup.WaitForCatalog(ctx, state, uploadTimeout)
+	plan, err := s.Backup.PlanRestore(ctx, request, true)
+	if err != nil {
+		return nil, convertStoreError(err)
+	}
+	response := &weirv1.VerifyBackupResponse{}
+	addFailure := func(failure *weirv1.BackupLog) {
+		if response.FailureCount++; len(response.Failures) < maxListedFailures {
+			response.Failures = append(response.Failures, failure)
+		}
+	}
+	for _, description := range plan.DamagedObjects {
+		addFailure(&weirv1.BackupLog{Error: description})
+	}
+	plans := map[ids.LogID]*restore.LogPlan{}
+	for index := range plan.Logs {
+		plans[plan.Logs[index].Log.ID] = &plan.Logs[index]
+	}
+	for _, log := range state.Logs() {
+		if s.cluster.Catalog().IsLogDeleted(log.ID) {
+			continue
+		}
+		response.CheckedCount++
+		expectedOffset, isKnown := expectedOffsets[log.ID]
+		switch logPlan := plans[log.ID]; {
+		case logPlan == nil:
+			addFailure(&weirv1.BackupLog{Name: log.Name, Error: "the catalog in the backup lacks the log"})
+		case logPlan.Err != nil || logPlan.Warning != nil:
+			addFailure(convertLogPlan(log.Name, logPlan, errors.Join(logPlan.Err, logPlan.Warning)))
+		case !isKnown:
+			addFailure(convertLogPlan(log.Name, logPlan, errors.New("the log has no leader that knows its end")))
+		case logPlan.NextOffset < expectedOffset:
+			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("the backup ends at offset %d, the log at %d", logPlan.NextOffset, expectedOffset)))
+		default:
+			response.CheckedBytes += logPlan.SizeBytes
+		}
+	}
+	return response, nil
+}
+
+// waitForUploads returns the first end that the leader of each log reports, once that is uploaded or after uploadTimeout.
+func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) map[ids.LogID]uint64 {
+	endOffsets := map[ids.LogID]uint64{}
+	pending := slices.Clone(state.Logs())
+	for deadline := time.Now().Add(uploadTimeout); ; {
+		surveyed := s.surveyLogs(ctx, state, pending)
+		pending = slices.DeleteFunc(pending, func(log *catalog.Log) bool {
+			view := surveyed.viewLog(log)
+			if _, isKnown := endOffsets[log.ID]; !isKnown && view.leader != nil {
+				endOffsets[log.ID] = view.newest.NextOffset
+			}
+			return s.cluster.Catalog().IsLogDeleted(log.ID) || (view.leader != nil && view.leader.UploadedOffset >= endOffsets[log.ID])
+		})
+		if len(pending) == 0 || time.Now().After(deadline) || !timer.Wait(ctx, backupPollInterval) {
+			return endOffsets
+		}
+	}
+}
+
+func convertLogPlan(name string, plan *restore.LogPlan, err error) *weirv1.BackupLog {
+	converted := &weirv1.BackupLog{Name: name, FirstOffset: plan.FirstOffset, NextOffset: plan.NextOffset}
+	if err != nil {
+		converted.Error = err.Error()
+	}
+	return converted
+}
+
+// convertStoreError makes no failure of the store look like one of the node, after which a client would try another.
+func convertStoreError(err error) error {
+	switch {
+	case errors.Is(err, objectstore.ErrInvalidArgument):
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "%v", err)
+	case !errors.Is(err, catalog.ErrPrecondition) && !errors.Is(err, catalog.ErrLogNotFound):
+		err = fmt.Errorf("%w: %w", catalog.ErrPrecondition, err)
+	}
+	return cluster.ConvertError(err)
+}

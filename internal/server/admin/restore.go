@@ -1,0 +1,280 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/backup/restore"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
+)
+
+const (
+	maxListedRestoredLogs = 10_000
+	// restoreStallTimeout is how long Restore waits while a node reports a failure and none makes progress.
+	restoreStallTimeout = time.Minute
+	// restoredLogsPerDelta is below catalog.MaxLogsPerDelta, because each log has an origin with a URL.
+	restoredLogsPerDelta = 500
+)
+
+// restoration is one call of Restore.
+type restoration struct {
+	*Service
+	request  *weirv1.RestoreRequest
+	plan     *restore.Plan
+	response *weirv1.RestoreResponse
+	// absent has the logs to create, by replica count. names also has those that an earlier call has created.
+	absent map[int][]*restore.LogPlan
+	names  []string
+}
+
+// Restore creates logs from a backup. It changes nothing unless the cluster can take all logs that the backup has whole.
+func (s *Service) Restore(ctx context.Context, request *weirv1.RestoreRequest) (*weirv1.RestoreResponse, error) {
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err == nil {
+		err = cmp.Or(state.RequireClusterVersion("a restore", ids.ClusterVersion4), s.validateRestore(request))
+	}
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	selection := restore.Request{StoreURL: request.ObjectStore, ClusterID: request.ClusterId, TargetClusterID: state.ClusterID, Log: request.Log}
+	if request.ToTimeUnixNanos != 0 {
+		selection.ToTime = time.Unix(0, request.ToTimeUnixNanos)
+	}
+	plan, err := s.Backup.PlanRestore(ctx, selection, false)
+	if err != nil {
+		return nil, convertStoreError(err)
+	}
+	r := &restoration{
+		Service: s, request: request, plan: plan, absent: map[int][]*restore.LogPlan{},
+		response: &weirv1.RestoreResponse{ClusterId: plan.Source.ClusterID()},
+	}
+	err = r.selectLogs(s.cluster.Catalog())
+	if err == nil && request.Confirm {
+		err = r.createLogs(ctx)
+	}
+	if err == nil && request.Confirm {
+		err = r.waitForLeaders(ctx)
+		r.response.Restored = true
+	}
+	return r.response, cluster.ConvertError(err)
+}
+
+func (s *Service) validateRestore(request *weirv1.RestoreRequest) error {
+	switch {
+	case request.NewName != "" && request.Log == "":
+		return fmt.Errorf("%w: new_name=%q needs log", catalog.ErrInvalidArgument, request.NewName)
+	case request.ObjectStoreEndpoint != "" && request.ObjectStoreEndpoint != s.Backup.Endpoint():
+		return fmt.Errorf("%w: the nodes read the backup themselves, and node %s has --object-store-endpoint=%q; start all with that of the backup",
+			catalog.ErrPrecondition, s.cluster.Name(), s.Backup.Endpoint())
+	case request.Log != "":
+		return cmp.Or(catalog.ValidateName("log", request.Log), catalog.ValidateName("log", cmp.Or(request.NewName, request.Log)))
+	}
+	return nil
+}
+
+func (r *restoration) getName(log *restore.LogPlan) string {
+	return cmp.Or(r.request.NewName, log.Log.Name)
+}
+
+func (r *restoration) addWarning(format string, arguments ...any) {
+	if len(r.response.Warnings) < maxListedFailures {
+		r.response.Warnings = append(r.response.Warnings, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// selectLogs fills absent, names and the response. It fails if a log has another's name, or if the logs do not fit.
+func (r *restoration) selectLogs(state *catalog.State) error {
+	response := r.response
+	for _, description := range r.plan.DamagedObjects {
+		r.addWarning("the logs in a damaged object may end early: %s", description)
+	}
+	var failures []*weirv1.BackupLog
+	for index := range r.plan.Logs {
+		log := &r.plan.Logs[index]
+		name, existing := r.getName(log), state.LogByName(r.getName(log))
+		description := convertLogPlan(name, log, log.Err)
+		switch {
+		case log.Err != nil:
+			failures = append(failures, description)
+			continue
+		case existing == nil:
+			replicaCount := log.Log.ReplicaCount
+			if catalog.IsInternalLog(name) {
+				replicaCount = controller.CatalogReplicaCount(state.CountStayingNodes())
+			}
+			r.absent[replicaCount] = append(r.absent[replicaCount], log)
+			response.SizeBytes += log.SizeBytes
+		case r.isRestoredAlready(existing, log):
+			// The source may have advanced since then.
+			description.NextOffset = existing.FindRestoredOffset()
+		case catalog.IsInternalLog(name):
+			r.addWarning("the cluster has the internal log %q, so the members of its Kafka groups join again", name)
+			continue
+		default:
+			return fmt.Errorf("log %q %w; delete it, or restore it with --log and --as", name, catalog.ErrAlreadyExists)
+		}
+		if log.Warning != nil {
+			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
+		}
+		r.names, response.Logs = append(r.names, name), append(response.Logs, description)
+	}
+	response.LogCount, response.FailureCount = uint32(len(r.names)), uint32(len(failures))
+	response.Logs = append(failures, response.Logs...)
+	response.Logs = response.Logs[:min(len(response.Logs), maxListedRestoredLogs)]
+	tokens, skipped := r.selectTokens(state)
+	response.TokenCount = uint32(len(tokens))
+	for _, name := range skipped {
+		r.addWarning("token %q is not restored, because the cluster has another of that name, or has revoked it", name)
+	}
+	// A trial refuses the logs that do not fit.
+	for replicaCount, logs := range r.absent {
+		placed, err := r.placeRestoredLogs(state, logs, replicaCount, nil)
+		if err != nil {
+			return err
+		}
+		state = state.Apply(&catalog.Delta{PutLogs: placed})
+	}
+	return nil
+}
+
+// isRestoredAlready reports whether existing is what an earlier call has made of log. A single log, or a time, must match exactly.
+func (r *restoration) isRestoredAlready(existing *catalog.Log, log *restore.LogPlan) bool {
+	origin := existing.Origin
+	switch {
+	case existing.Deleting || (origin == nil) != (log.Origin == nil):
+		return false
+	case origin == nil:
+		// An empty log loses nothing, and this one uses none of its offsets.
+		return existing.FirstOffset > max(log.MaxOffset, log.Log.MinOffset())
+	case r.request.Log != "" || r.request.ToTimeUnixNanos != 0:
+		return origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID && origin.EndByte == log.Origin.EndByte
+	}
+	return origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID
+}
+
+// selectTokens returns the tokens to add to state. They are the latest ones, so that no restore undoes a revocation.
+func (r *restoration) selectTokens(state *catalog.State) (tokens []catalog.Token, skipped []string) {
+	if r.request.Log != "" {
+		return nil, nil
+	}
+	for _, token := range r.plan.Latest.Tokens() {
+		if !state.IsTokenKnown(token) {
+			tokens = append(tokens, *token)
+		} else if state.TokenByHash(token.Hash) == nil {
+			skipped = append(skipped, token.Name)
+		}
+	}
+	return tokens, skipped
+}
+
+func (r *restoration) placeRestoredLogs(
+	state *catalog.State, logs []*restore.LogPlan, replicaCount int, reachable map[ids.NodeID]bool,
+) ([]catalog.Log, error) {
+	names := make([]string, len(logs))
+	for index, log := range logs {
+		names[index] = r.getName(log)
+	}
+	if _, err := selectAbsentNames(state, names, false); err != nil {
+		return nil, err
+	}
+	placed, err := placeLogs(state, names, replicaCount, catalog.Settings{}, reachable)
+	if err != nil {
+		return nil, err
+	}
+	for index := range placed {
+		placed[index] = state.RestoreLog(placed[index], logs[index].RestoreSource)
+	}
+	if r.request.Log != "" {
+		// The name must not hide a topic, or be hidden by one.
+		err = state.AssignPartitions(placed, placed[0].PartitionCount)
+	}
+	return placed, err
+}
+
+func (r *restoration) createLogs(ctx context.Context) error {
+	reachable, suspecting := r.cluster.ProbeHosts(ctx, r.cluster.Catalog().NodeIDs(), maxProbeTimeout)
+	if r.request.Log == "" {
+		if err := r.restoreTokens(ctx); err != nil {
+			return err
+		}
+	}
+	for _, replicaCount := range slices.Sorted(maps.Keys(r.absent)) {
+		for batch := range slices.Chunk(r.absent[replicaCount], restoredLogsPerDelta) {
+			_, err := r.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
+				logs, err := r.placeRestoredLogs(state, batch, replicaCount, reachable)
+				return catalog.Delta{PutLogs: logs}, cmp.Or(err, checkSuspectMajorities(logs, suspecting))
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// restoreTokens also keeps later logs from the offsets of those that the backup lacks.
+func (r *restoration) restoreTokens(ctx context.Context) error {
+	unusedOffset := r.plan.Latest.ComputeUnusedOffset()
+	for isLast := false; !isLast; {
+		_, err := r.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
+			tokens, _ := r.selectTokens(state)
+			delta := catalog.Delta{MinFirstOffset: unusedOffset}
+			grantCount := 0
+			for ; len(tokens) > 0 && grantCount < catalog.MaxLogsPerDelta; tokens = tokens[1:] {
+				delta.PutTokens, grantCount = append(delta.PutTokens, tokens[0]), grantCount+len(tokens[0].Grants)
+			}
+			isLast = len(tokens) == 0
+			return delta, state.CheckGrantCapacity(grantCount)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForLeaders returns once each log commits. The nodes go on after an error.
+func (r *restoration) waitForLeaders(ctx context.Context) error {
+	pending := slices.Clone(r.names)
+	var progress uint64
+	for progressTime := time.Now(); ; {
+		state := r.cluster.Catalog()
+		var logs []*catalog.Log
+		for _, name := range pending {
+			log, err := state.FindLog(name)
+			if err != nil {
+				return err
+			}
+			logs = append(logs, log)
+		}
+		surveyed := r.surveyLogs(ctx, state, logs)
+		pending = slices.DeleteFunc(pending, func(name string) bool { return surveyed.viewLog(state.LogByName(name)).canCommit() })
+		if len(pending) == 0 {
+			r.waitForPropagation(ctx, state)
+			return nil
+		}
+		current, failure := uint64(len(r.names)-len(pending)), ""
+		for _, node := range r.collectBackupStatuses(ctx, state) {
+			current += node.RestoredBytes
+			if node.RestoreError != "" {
+				failure = fmt.Sprintf("; node %s %s", node.Node, node.RestoreError)
+			}
+		}
+		if current != progress || failure == "" {
+			progress, progressTime = current, time.Now()
+		}
+		if time.Since(progressTime) > restoreStallTimeout || !timer.Wait(ctx, backupPollInterval) {
+			return fmt.Errorf("%w: %d of %d logs, such as %q, take no appends yet%s; the nodes go on, and repeating the command waits for them",
+				catalog.ErrPrecondition, len(pending), len(r.names), pending[0], failure)
+		}
+	}
+}
