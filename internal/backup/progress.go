@@ -16,9 +16,6 @@ const (
 	// requests against the tail objects that a restore must read; see journal/backup.md.
 	segmentBytes = 64 << 20
 	segmentAge   = 3 * time.Hour
-	// Retention waits for segment objects, so a lower retention lowers those limits, down to these.
-	minSegmentBytes = 256 << 10
-	minSegmentAge   = 30 * time.Second
 )
 
 // logProgress is what a leader knows about the uploads of one log.
@@ -37,17 +34,18 @@ type logProgress struct {
 }
 
 // hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log.
-func (p *logProgress) hasBacklog() bool { return p.endByte >= p.uploads.GetEnd().Byte+segmentBytes }
+func (p *logProgress) hasBacklog() bool { return p.endByte > p.uploads.GetEnd().Byte+segmentBytes }
 
 func (p *logProgress) needsSegment(now time.Time) bool {
 	if p.isUploadingSegment || now.Before(p.segmentTime) {
 		return false
 	}
-	limitBytes := min(max(cmp.Or(p.retention.MaxBytes, segmentBytes), minSegmentBytes), segmentBytes)
-	maxAge := min(max(cmp.Or(p.retention.MaxAge, segmentAge), minSegmentAge), segmentAge)
+	// Retention waits for segment objects, so they come when half of it has passed.
+	limitBytes := min(cmp.Or(p.retention.MaxBytes, 2*segmentBytes)/2, segmentBytes)
+	maxAge := min(cmp.Or(p.retention.MaxAge, 2*segmentAge)/2, segmentAge)
 	// A step of the wall clock can only move the upload.
 	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
-	return p.endByte >= p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld)
+	return p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld)
 }
 
 // progressTable has the logs that the node leads.

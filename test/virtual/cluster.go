@@ -50,6 +50,8 @@ type Options struct {
 	GetVersionLimit func() ids.ClusterVersion
 	// OnFileCreation, if not nil, is disk.Hooks.AfterCreation for every node, whose disk it also gets.
 	OnFileCreation func(nodeName string, nodeDisk *disk.Disk, path string)
+	// HasBackup gives the nodes Cluster.ObjectStore as their --object-store.
+	HasBackup bool
 	// Configure, if not nil, changes the settings of each new node.
 	Configure func(*config.Node)
 }
@@ -59,6 +61,8 @@ type Cluster struct {
 	// Nodes are named n1, n2 and so on. A node's name is also that of its host.
 	Nodes   []*Node
 	Network *network.Network
+	// ObjectStore is nil without Options.HasBackup.
+	ObjectStore *ObjectStore
 	// Client has the default options.
 	Client *client.Client
 	// Logger writes between the messages of the nodes, which a failed test prints.
@@ -74,6 +78,9 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 	t.Helper()
 	bubble.Run(t, func(t *testing.T) {
 		c := &Cluster{Network: network.New(options.Seed), Logger: newLogger(t), t: t, options: options}
+		if options.HasBackup {
+			c.connectObjectStore(newObjectStore(t))
+		}
 		c.formCluster()
 		test(t, c)
 	})

@@ -15,6 +15,8 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/daemon"
+	"github.com/saltmarsh/weir/internal/backup"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -91,6 +93,9 @@ func (c *Cluster) AddNode() *Node {
 	if zones := c.options.Zones; len(zones) > 0 {
 		n.Settings.Zone = zones[index%len(zones)]
 	}
+	if c.ObjectStore != nil {
+		n.Settings.ObjectStore = c.ObjectStore.settings
+	}
 	if c.options.Configure != nil {
 		c.options.Configure(&n.Settings)
 	}
@@ -152,6 +157,7 @@ func (n *Node) startProcess(settings config.Node) {
 	host := daemon.Host{
 		FS: p.mount, Network: p.sockets, Seed: n.random.Uint64(), ThreadCount: n.ThreadCount,
 		LookupHost: n.cluster.Network.LookupHost, GetVersionLimit: n.cluster.options.GetVersionLimit,
+		AWS:   backup.AWS{Credentials: storetest.NewCredentials(storetest.AccessKey, storetest.SecretKey)},
 		Exit:  func() { n.handleExit(p, nil) },
 		Abort: func() { n.handleExit(p, errStopTimeout) },
 	}

@@ -137,7 +137,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 	}
 	// A trial refuses the logs that do not fit.
 	for replicaCount, logs := range r.absent {
-		placed, err := r.placeRestoredLogs(state, logs, replicaCount, nil)
+		placed, err := r.placeRestoredLogs(state, logs, replicaCount, func(ids.NodeID) bool { return true })
 		if err != nil {
 			return err
 		}
@@ -177,7 +177,7 @@ func (r *restoration) selectTokens(state *catalog.State) (tokens []catalog.Token
 }
 
 func (r *restoration) placeRestoredLogs(
-	state *catalog.State, logs []*restore.LogPlan, replicaCount int, reachable map[ids.NodeID]bool,
+	state *catalog.State, logs []*restore.LogPlan, replicaCount int, isReachable func(ids.NodeID) bool,
 ) ([]catalog.Log, error) {
 	names := make([]string, len(logs))
 	for index, log := range logs {
@@ -186,7 +186,7 @@ func (r *restoration) placeRestoredLogs(
 	if _, err := selectAbsentNames(state, names, false); err != nil {
 		return nil, err
 	}
-	placed, err := placeLogs(state, names, replicaCount, catalog.Settings{}, reachable)
+	placed, err := placeLogs(state, names, replicaCount, catalog.Settings{}, isReachable)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,8 @@ func (r *restoration) placeRestoredLogs(
 }
 
 func (r *restoration) createLogs(ctx context.Context) error {
-	reachable, suspecting := r.cluster.ProbeHosts(ctx, r.cluster.Catalog().NodeIDs(), maxProbeTimeout)
+	probe := r.cluster.StartHostProbe(ctx, len(r.names))
+	probe.ConfirmHosts(ctx, r.cluster.Catalog().NodeIDs())
 	if r.request.Log == "" {
 		if err := r.restoreTokens(ctx); err != nil {
 			return err
@@ -210,8 +211,8 @@ func (r *restoration) createLogs(ctx context.Context) error {
 	for _, replicaCount := range slices.Sorted(maps.Keys(r.absent)) {
 		for batch := range slices.Chunk(r.absent[replicaCount], restoredLogsPerDelta) {
 			_, err := r.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
-				logs, err := r.placeRestoredLogs(state, batch, replicaCount, reachable)
-				return catalog.Delta{PutLogs: logs}, cmp.Or(err, checkSuspectMajorities(logs, suspecting))
+				logs, err := r.placeRestoredLogs(state, batch, replicaCount, probe.IsUsable)
+				return catalog.Delta{PutLogs: logs}, cmp.Or(err, checkSuspectMajorities(logs, probe.Suspecting))
 			})
 			if err != nil {
 				return err

@@ -125,6 +125,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 			defer s.startCatalogChanges(seed)()
 		}
 		defer s.logReplicasAfterFailure()
+		endStoreFaults := s.startStoreFaults(seed)
 		for step := range uint64(actionsPerSeed) {
 			// How many numbers an action draws depends on timing, so each has a source of its own.
 			s.random = rand.New(rand.NewPCG(seed, step+1))
@@ -135,10 +136,12 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 			selected.run(s)
 		}
 		s.sleepBetween(0, maxActionPause)
+		endStoreFaults()
 		s.restoreHealth()
 		s.finishUpgrade()
 		stopClients()
 		s.checkFinalState()
+		s.checkBackup()
 	})
 }
 
@@ -152,6 +155,7 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 		Zones:     drawElement(random, nil, []string{"a", "b", "c"}),
 		IsSecure:  random.IntN(6) == 0,
 		Seed:      seed,
+		HasBackup: seed%4 < 2,
 	}
 	// Only clock steps need fault injection, which wraps the node's disk and network.
 	hasFaultInjection := random.IntN(2) == 0

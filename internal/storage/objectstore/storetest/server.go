@@ -20,21 +20,41 @@ import (
 	"time"
 )
 
-// memoryServer implements the four S3 requests that objectstore makes. It checks the access key, but not the signature.
-type memoryServer struct {
+// Server implements the four S3 requests that objectstore makes. It checks the access key, but not the signature.
+type Server struct {
 	mutex     sync.Mutex
 	objects   map[string][]byte
 	startTime time.Time
 }
 
+// NewServer returns a server with an empty Bucket.
+func NewServer() *Server { return &Server{objects: map[string][]byte{}, startTime: time.Now().UTC()} }
+
+// CopyObjects returns the content of each object by its key. The caller must not change the contents.
+func (s *Server) CopyObjects() map[string][]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.objects)
+}
+
+// SetObject replaces an object behind the back of the clients. A nil content deletes it.
+func (s *Server) SetObject(key string, content []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.objects[key] = content
+	if content == nil {
+		delete(s.objects, key)
+	}
+}
+
 // StartServer starts an in-memory S3 server with an empty Bucket, and returns its loopback endpoint.
 func StartServer(t testing.TB) string {
-	server := httptest.NewServer(&memoryServer{objects: map[string][]byte{}, startTime: time.Now().UTC()})
+	server := httptest.NewServer(NewServer())
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
-func (s *memoryServer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	switch {
@@ -55,7 +75,7 @@ func (s *memoryServer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 }
 
-func (s *memoryServer) putObject(writer http.ResponseWriter, header http.Header, key string, body []byte) {
+func (s *Server) putObject(writer http.ResponseWriter, header http.Header, key string, body []byte) {
 	digest := md5.Sum(body)
 	expectedDigest := header.Get("Content-MD5")
 	s.mutex.Lock()
@@ -72,14 +92,14 @@ func (s *memoryServer) putObject(writer http.ResponseWriter, header http.Header,
 	}
 }
 
-func (s *memoryServer) deleteObject(writer http.ResponseWriter, key string) {
+func (s *Server) deleteObject(writer http.ResponseWriter, key string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.objects, key)
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-func (s *memoryServer) getObject(writer http.ResponseWriter, request *http.Request, key string) {
+func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, key string) {
 	s.mutex.Lock()
 	data, exists := s.objects[key]
 	s.mutex.Unlock()
@@ -96,7 +116,7 @@ func (s *memoryServer) getObject(writer http.ResponseWriter, request *http.Reque
 	}
 }
 
-func (s *memoryServer) listObjects(writer http.ResponseWriter, query url.Values) {
+func (s *Server) listObjects(writer http.ResponseWriter, query url.Values) {
 	type entry struct {
 		Key          string
 		Size         int
@@ -110,17 +130,14 @@ func (s *memoryServer) listObjects(writer http.ResponseWriter, query url.Values)
 	}
 	maxKeys, _ := strconv.Atoi(query.Get("max-keys"))
 	startAfter := cmp.Or(query.Get("continuation-token"), query.Get("start-after"))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(s.objects)) {
-		if key <= startAfter || !strings.HasPrefix(key, query.Get("prefix")) {
-			continue
-		}
+	objects := s.CopyObjects()
+	maps.DeleteFunc(objects, func(key string, _ []byte) bool { return key <= startAfter || !strings.HasPrefix(key, query.Get("prefix")) })
+	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		if len(result.Contents) == maxKeys {
 			result.IsTruncated = true
 			break
 		}
-		result.Contents = append(result.Contents, entry{key, len(s.objects[key]), s.startTime})
+		result.Contents = append(result.Contents, entry{key, len(objects[key]), s.startTime})
 		result.NextContinuationToken = key
 	}
 	_ = xml.NewEncoder(writer).Encode(result)
