@@ -95,6 +95,16 @@ func (b *Bucket) ListTails(ctx context.Context) ([]Object, error) {
 	return b.listObjects(ctx, "tails", parseTailTime)
 }
 
+// HasRanges reports whether the backup has a tail or a segment object. It needs no key.
+func (b *Bucket) HasRanges(ctx context.Context) (bool, error) {
+	for _, kind := range []string{"tails", "segments"} {
+		if page, err := b.store.List(ctx, b.formatDirectory(kind), objectstore.PageToken{}, 1); err != nil || len(page.Objects) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // Delete removes the object called name.
 func (b *Bucket) Delete(ctx context.Context, name string) error { return b.store.Delete(ctx, name) }
 

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -103,8 +104,14 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 		}
 		plan := &Plan{Source: bucket.New(objects, options, id), request: request, laterLogs: map[ids.LogID]bool{}}
 		changeTime, err := plan.selectLogs(ctx)
+		if errors.Is(err, envelope.ErrWrongKey) || errors.Is(err, envelope.ErrPlaintext) {
+			// A cluster that was started with a wrong key, for a restore that has failed, must not hide the source.
+			if hasRanges, listErr := plan.Source.HasRanges(ctx); listErr == nil && !hasRanges {
+				continue
+			}
+		}
 		if err != nil {
-			return nil, fmt.Errorf("read the backup of cluster %s: %w", id, err)
+			return nil, fmt.Errorf("read the backup of cluster %s, one of %v: %w", id, clusterIDs, err)
 		}
 		if len(plan.Logs) > 0 || (request.ClusterID != "" && request.Log == "" && plan.Latest != nil) {
 			plans = append(plans, plan)
