@@ -1,5 +1,6 @@
 // Package backup keeps a continuous copy of a cluster in an object store, and restores logs from one. Package bucket defines
-// the objects, and package restore reads them. journal/backup.md has the design.
+// the objects, package restore reads them, and package collector deletes them.
+// journal/backup.md has the design.
 //
 // Each node uploads the logs that it leads. Every tailInterval their new frames and checkpoints go into one tail object. Once
 // a log has much or old data in tail objects, the same frames go into segment objects of its own. An entry of the log records
@@ -9,7 +10,6 @@
 //   - Only applied state is uploaded, and an upload begins at the end of an acknowledged one. So a change of leaders can cause
 //     an overlap, but no gap.
 //   - Retention removes only records that segment objects have; see sequencer.Policy.WaitsForUploads.
-//   - An object is deleted only on the evidence of other objects. An error or an absence never permits a deletion.
 //   - Nothing is written before the store has the catalog's identity, the keyring has the backup's key, and a probe has passed.
 //   - No other package waits for this one, except for a restore.
 //

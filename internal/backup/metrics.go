@@ -26,9 +26,9 @@ func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (s *Service) Collect(metrics chan<- prometheus.Metric) {
-	status := s.GetStatus()
-	metrics <- prometheus.MustNewConstMetric(pendingAgeMetric, prometheus.GaugeValue, status.OldestPendingSeconds)
-	metrics <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, float64(min(len(status.Error), 1)))
+	status := s.GetRecentStatus()
+	metrics <- prometheus.MustNewConstMetric(pendingAgeMetric, prometheus.GaugeValue, status.GetOldestPendingSeconds())
+	metrics <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, float64(min(len(status.GetError()), 1)))
 	var counts objectstore.Counts
 	if store := s.store.Load(); store != nil {
 		counts = (*store).Counts()

@@ -11,12 +11,8 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-const (
-	// A log gets segment objects once tail objects have segmentBytes of it, or data that is segmentAge old. The age trades
-	// requests against the tail objects that a restore must read; see journal/backup.md.
-	segmentBytes = 64 << 20
-	segmentAge   = 3 * time.Hour
-)
+// A log gets segment objects once tail objects have segmentBytes of it, or data of bucket.SegmentAge.
+const segmentBytes = 64 << 20
 
 // logProgress is what a leader knows about the uploads of one log.
 type logProgress struct {
@@ -42,7 +38,7 @@ func (p *logProgress) needsSegment(now time.Time) bool {
 	}
 	// Retention waits for segment objects, so they come when half of it has passed.
 	limitBytes := min(cmp.Or(p.retention.MaxBytes, 2*segmentBytes)/2, segmentBytes)
-	maxAge := min(cmp.Or(p.retention.MaxAge, 2*segmentAge)/2, segmentAge)
+	maxAge := min(cmp.Or(p.retention.MaxAge, 2*bucket.SegmentAge)/2, bucket.SegmentAge)
 	// A step of the wall clock can only move the upload.
 	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
 	return p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld)

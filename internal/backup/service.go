@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/collector"
 	"github.com/saltmarsh/weir/internal/backup/restore"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
@@ -44,6 +45,7 @@ type Service struct {
 	// segmentRequests wakes the goroutines that upload segment objects.
 	segmentRequests chan struct{}
 	failures        failureTable
+	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
 
 	restoringCount atomic.Int64
@@ -63,11 +65,12 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.restoreReplicas(ctx) })
+	jobs.Go(func() { s.sampleStatus(ctx) })
 	if s.stores.URL != "" {
 		jobs.Go(func() { s.watchStore(ctx) })
 		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.uploadTails) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
-		jobs.Go(func() { s.repeatJob(ctx, jobCollection, collectionInterval, s.newCollector().collect) })
+		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}
@@ -93,6 +96,21 @@ func (s *Service) repeatJob(ctx context.Context, kind job, interval time.Duratio
 func (s *Service) isCatalogLeader() bool {
 	local := s.member.Node()
 	return local != nil && local.Leader(ids.CatalogLog) == s.member.NodeID()
+}
+
+// newCollection returns a job that deletes objects while the node leads the catalog.
+func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
+	objects := collector.New()
+	var passTime time.Time
+	var err error
+	return func(ctx context.Context, target *bucket.Bucket) error {
+		if !s.isCatalogLeader() {
+			objects, passTime, err = collector.New(), time.Time{}, nil
+		} else if time.Since(passTime) >= collector.Interval {
+			passTime, err = time.Now(), objects.Collect(ctx, target, s.member.Catalog())
+		}
+		return err
+	}
 }
 
 // newCatalogUploader returns a job that uploads the catalog after each change that concerns a restore.

@@ -7,9 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // job is one of the activities of a Service, in the order in which their failures are reported.
@@ -67,12 +70,13 @@ func (t *failureTable) describeFirst(first, last job) string {
 // GetStatus describes the logs that the node leads now. It depends on no job, so it is right while they hang.
 func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	status := &weirv1.NodeBackupStatus{
-		Node: s.member.Name(), ObjectStore: s.stores.URL, Error: s.failures.describeFirst(jobCheck, jobCollection),
-		RestoreError: s.failures.describeFirst(jobRestore, jobRestore), RestoringReplicaCount: uint32(s.restoringCount.Load()),
+		Node: s.member.Name(), ObjectStore: s.stores.URL, Error: s.failures.describeFirst(jobCheck, jobCatalog),
+		CollectionError: s.failures.describeFirst(jobCollection, jobCollection),
+		RestoreError:    s.failures.describeFirst(jobRestore, jobRestore), RestoringReplicaCount: uint32(s.restoringCount.Load()),
 		RestoredBytes: s.restoredBytes.Load(),
 	}
 	local := s.member.Node()
-	if local == nil || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
+	if local == nil || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
 		return status
 	}
 	if s.stores.URL == "" {
@@ -88,6 +92,37 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 		}
 	}
 	s.pendingTimes.keepOnly(led)
+	return status
+}
+
+// statusInterval is how often a node renews the result of GetRecentStatus.
+const statusInterval = 2 * time.Second
+
+type statusSample struct {
+	status *weirv1.NodeBackupStatus
+	time   time.Time
+}
+
+func (s *Service) sampleStatus(ctx context.Context) {
+	for timer.Wait(ctx, statusInterval) {
+		sample := statusSample{status: s.GetStatus(), time: time.Now()}
+		if sample.status.ObjectStore+sample.status.Error+sample.status.RestoreError == "" {
+			sample.status = nil
+		}
+		s.sample.Store(&sample)
+	}
+}
+
+// GetRecentStatus is GetStatus without a wait for the disk. It returns nil if the node has nothing to report.
+func (s *Service) GetRecentStatus() *weirv1.NodeBackupStatus {
+	sample := s.sample.Load()
+	if sample == nil || sample.status == nil {
+		return nil
+	}
+	status := proto.CloneOf(sample.status)
+	if status.PendingLogCount > 0 {
+		status.OldestPendingSeconds += max(time.Since(sample.time)-statusInterval, 0).Seconds()
+	}
 	return status
 }
 

@@ -17,6 +17,8 @@ import (
 type StoreOpener struct {
 	// URL is that of the node's own store, or empty.
 	URL string
+	// IsDisabled means that the operator has ended the backup, so a missing URL is no problem.
+	IsDisabled bool
 	// Endpoint applies to every bucket, so a restore cannot make the node send its credentials to another server.
 	Endpoint string
 	FS       vfs.FS

@@ -981,7 +981,9 @@ type NodeStatus struct {
 	// For how long and why the controller on the node has been unable to change the catalog. Empty otherwise.
 	ControllerFailure string `protobuf:"bytes,45,opt,name=controller_failure,json=controllerFailure,proto3" json:"controller_failure,omitempty"`
 	// Omitted if the node has none, or if GetNodeStatusRequest.log_ids selects logs.
-	KeyFiles      *KeyFileStatus `protobuf:"bytes,50,opt,name=key_files,json=keyFiles,proto3" json:"key_files,omitempty"`
+	KeyFiles *KeyFileStatus `protobuf:"bytes,50,opt,name=key_files,json=keyFiles,proto3" json:"key_files,omitempty"`
+	// It is a few seconds old, and absent in a cluster without a backup or a restore.
+	Backup        *NodeBackupStatus `protobuf:"bytes,60,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1210,13 @@ func (x *NodeStatus) GetControllerFailure() string {
 func (x *NodeStatus) GetKeyFiles() *KeyFileStatus {
 	if x != nil {
 		return x.KeyFiles
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetBackup() *NodeBackupStatus {
+	if x != nil {
+		return x.Backup
 	}
 	return nil
 }
@@ -3091,8 +3100,10 @@ type GetStatusResponse struct {
 	MissingHistoryBytes uint64 `protobuf:"varint,16,opt,name=missing_history_bytes,json=missingHistoryBytes,proto3" json:"missing_history_bytes,omitempty"`
 	// The logs with more than one replica whose has_spare is false.
 	NoSpareLogCount uint32 `protobuf:"varint,17,opt,name=no_spare_log_count,json=noSpareLogCount,proto3" json:"no_spare_log_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether the catalog records an object store, and a node uses one.
+	HasBackup     bool `protobuf:"varint,40,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3242,6 +3253,13 @@ func (x *GetStatusResponse) GetNoSpareLogCount() uint32 {
 		return x.NoSpareLogCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetHasBackup() bool {
+	if x != nil {
+		return x.HasBackup
+	}
+	return false
 }
 
 type GetNodeStatusRequest struct {
@@ -5024,7 +5042,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x14unfiltered_log_count\x18\x04 \x01(\rR\x12unfilteredLogCount\x12*\n" +
 	"\x11failing_log_count\x18\x05 \x01(\rR\x0ffailingLogCount\x12\x1f\n" +
 	"\vfailing_log\x18\x06 \x01(\tR\n" +
-	"failingLog\"\xfe\b\n" +
+	"failingLog\"\xb1\t\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -5055,7 +5073,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x12appends_per_second\x18( \x01(\x01R\x10appendsPerSecond\x12,\n" +
 	"\x12records_per_second\x18) \x01(\x01R\x10recordsPerSecond\x12-\n" +
 	"\x12controller_failure\x18- \x01(\tR\x11controllerFailure\x123\n" +
-	"\tkey_files\x182 \x01(\v2\x16.weir.v1.KeyFileStatusR\bkeyFilesB\x18\n" +
+	"\tkey_files\x182 \x01(\v2\x16.weir.v1.KeyFileStatusR\bkeyFiles\x121\n" +
+	"\x06backup\x18< \x01(\v2\x19.weir.v1.NodeBackupStatusR\x06backupB\x18\n" +
 	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
@@ -5207,7 +5226,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\thas_spare\x18\t \x01(\bR\bhasSpare\x12,\n" +
 	"\x12min_history_copies\x18\n" +
 	" \x01(\rR\x10minHistoryCopies\x122\n" +
-	"\x15missing_history_bytes\x18\v \x01(\x04R\x13missingHistoryBytes\"\xe5\x05\n" +
+	"\x15missing_history_bytes\x18\v \x01(\x04R\x13missingHistoryBytes\"\x84\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -5229,7 +5248,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x12selected_log_count\x18\x0e \x01(\rR\x10selectedLogCount\x12,\n" +
 	"\x12min_history_copies\x18\x0f \x01(\rR\x10minHistoryCopies\x122\n" +
 	"\x15missing_history_bytes\x18\x10 \x01(\x04R\x13missingHistoryBytes\x12+\n" +
-	"\x12no_spare_log_count\x18\x11 \x01(\rR\x0fnoSpareLogCount\"\x88\x01\n" +
+	"\x12no_spare_log_count\x18\x11 \x01(\rR\x0fnoSpareLogCount\x12\x1d\n" +
+	"\n" +
+	"has_backup\x18( \x01(\bR\thasBackup\"\x88\x01\n" +
 	"\x14GetNodeStatusRequest\x12\x17\n" +
 	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12#\n" +
 	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\x122\n" +
@@ -5467,14 +5488,15 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*RevokeTokenRequest)(nil),       // 68: weir.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),      // 69: weir.v1.RevokeTokenResponse
 	nil,                              // 70: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*StoredRecord)(nil),             // 71: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 72: weir.v1.AppendOutcomes
-	(*GetBackupStatusRequest)(nil),   // 73: weir.v1.GetBackupStatusRequest
-	(*VerifyBackupRequest)(nil),      // 74: weir.v1.VerifyBackupRequest
-	(*RestoreRequest)(nil),           // 75: weir.v1.RestoreRequest
-	(*GetBackupStatusResponse)(nil),  // 76: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 77: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 78: weir.v1.RestoreResponse
+	(*NodeBackupStatus)(nil),         // 71: weir.v1.NodeBackupStatus
+	(*StoredRecord)(nil),             // 72: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 73: weir.v1.AppendOutcomes
+	(*GetBackupStatusRequest)(nil),   // 74: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 75: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 76: weir.v1.RestoreRequest
+	(*GetBackupStatusResponse)(nil),  // 77: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 78: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 79: weir.v1.RestoreResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -5484,92 +5506,93 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	6,  // 4: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
 	28, // 5: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
 	7,  // 6: weir.v1.NodeStatus.key_files:type_name -> weir.v1.KeyFileStatus
-	1,  // 7: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 8: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 9: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 10: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	27, // 11: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
-	26, // 12: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
-	71, // 13: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	70, // 14: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	8,  // 15: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	9,  // 16: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	5,  // 17: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	34, // 18: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	35, // 19: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	8,  // 20: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 21: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	72, // 22: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	39, // 23: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
-	3,  // 24: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
-	42, // 25: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	43, // 26: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	44, // 27: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	47, // 28: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	6,  // 29: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 30: weir.v1.Grant.right:type_name -> weir.v1.Right
-	62, // 31: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	62, // 32: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	63, // 33: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	10, // 34: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	12, // 35: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	14, // 36: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	16, // 37: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	18, // 38: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	20, // 39: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	22, // 40: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	24, // 41: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	29, // 42: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	31, // 43: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	33, // 44: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	37, // 45: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	40, // 46: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	45, // 47: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	73, // 48: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
-	74, // 49: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	75, // 50: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	48, // 51: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	50, // 52: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	52, // 53: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	54, // 54: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	56, // 55: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	58, // 56: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	60, // 57: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	64, // 58: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	66, // 59: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	68, // 60: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	11, // 61: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	13, // 62: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	15, // 63: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	17, // 64: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	19, // 65: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	21, // 66: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	23, // 67: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	25, // 68: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	30, // 69: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	32, // 70: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	36, // 71: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	38, // 72: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	41, // 73: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	46, // 74: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	76, // 75: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	77, // 76: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	78, // 77: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	49, // 78: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	51, // 79: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	53, // 80: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	55, // 81: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	57, // 82: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	59, // 83: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	61, // 84: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	65, // 85: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	67, // 86: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	69, // 87: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	61, // [61:88] is the sub-list for method output_type
-	34, // [34:61] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	71, // 7: weir.v1.NodeStatus.backup:type_name -> weir.v1.NodeBackupStatus
+	1,  // 8: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 9: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 10: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 11: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	27, // 12: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	26, // 13: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
+	72, // 14: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	70, // 15: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	8,  // 16: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	9,  // 17: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	5,  // 18: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	34, // 19: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	35, // 20: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	8,  // 21: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 22: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	73, // 23: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	39, // 24: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
+	3,  // 25: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
+	42, // 26: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	43, // 27: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	44, // 28: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	47, // 29: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 30: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 31: weir.v1.Grant.right:type_name -> weir.v1.Right
+	62, // 32: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	62, // 33: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	63, // 34: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	10, // 35: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	12, // 36: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	14, // 37: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	16, // 38: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	18, // 39: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	20, // 40: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	22, // 41: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	24, // 42: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	29, // 43: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	31, // 44: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	33, // 45: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	37, // 46: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	40, // 47: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	45, // 48: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	74, // 49: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	75, // 50: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	76, // 51: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	48, // 52: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	50, // 53: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	52, // 54: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	54, // 55: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	56, // 56: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	58, // 57: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	60, // 58: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	64, // 59: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	66, // 60: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	68, // 61: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	11, // 62: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 63: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 64: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 65: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 66: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 67: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	23, // 68: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	25, // 69: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	30, // 70: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	32, // 71: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	36, // 72: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	38, // 73: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	41, // 74: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	46, // 75: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	77, // 76: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	78, // 77: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	79, // 78: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	49, // 79: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	51, // 80: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	53, // 81: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	55, // 82: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	57, // 83: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	59, // 84: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	61, // 85: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	65, // 86: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	67, // 87: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	69, // 88: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	62, // [62:89] is the sub-list for method output_type
+	35, // [35:62] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,8 +39,9 @@ type demo struct {
 
 // demoResult is the JSON output of `weir demo`.
 type demoResult struct {
-	Load         *loadgen.Result `json:"load"`
-	VerifiedLogs uint32          `json:"verified_logs"`
+	Load            *loadgen.Result `json:"load"`
+	VerifiedLogs    uint32          `json:"verified_logs"`
+	RestoredRecords uint64          `json:"restored_records"`
 }
 
 func newDemoCommand(options *globalOptions) *cobra.Command {
@@ -76,13 +79,19 @@ func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	ctx := command.Context()
 	d.printProgress("Starting %d node processes in a temporary directory, with a backlog limit of %v per replica.\n",
 		demoNodeCount, demoBacklogLimit)
+	backupDirectory, err := os.MkdirTemp("", "weir-backup-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(backupDirectory)
 	cluster, stopCluster, err := startLocalCluster(command, devcluster.Options{
-		NodeCount:     demoNodeCount,
+		NodeCount: demoNodeCount, BackupDirectory: backupDirectory,
 		NodeArguments: []string{"--fault-injection", "--backlog-limit-bytes=" + demoBacklogLimit.String()},
 	})
 	if err != nil {
 		return nil, err
 	}
+	stopCluster = sync.OnceFunc(stopCluster)
 	defer stopCluster()
 	clusterClient, err := client.New(cluster.Addresses())
 	if err != nil {
@@ -114,9 +123,12 @@ func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	if err := checkVerification(verification); err != nil {
 		return nil, err
 	}
-	d.printProgress("The replicas of all %d logs agree, by hashes recomputed from disk. Removing the cluster.\n",
-		verification.CheckedCount)
-	return &demoResult{Load: load, VerifiedLogs: verification.CheckedCount}, nil
+	d.printProgress("The replicas of all %d logs agree, by hashes recomputed from disk.\n", verification.CheckedCount)
+	restoredCount, err := d.destroyAndRestore(ctx, command, cluster, stopCluster)
+	if err == nil && restoredCount < uint64(load.Acknowledged) {
+		err = fmt.Errorf("the restored cluster has %d records, expected at least %d", restoredCount, load.Acknowledged)
+	}
+	return &demoResult{Load: load, VerifiedLogs: verification.CheckedCount, RestoredRecords: restoredCount}, err
 }
 
 // runLoad runs the load. It reports each second from its own goroutine, which never delays the generator.

@@ -20,7 +20,8 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 		Use:   "dev",
 		Short: "Run a local cluster, one process per node, until interrupted",
 		Long: "Run one 'weir serve' process per node on loopback until SIGINT or SIGTERM, and pass the node settings\n" +
-			"to each. DIR/cluster.json lists the nodes once they are ready. A node that exits is not restarted.",
+			"to each. DIR/cluster.json lists the nodes once they are ready. A node that exits is not restarted.\n" +
+			"Without --object-store, the backup is in DIR/backup.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := config.Load(settingFlags); err != nil {
@@ -28,6 +29,9 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 			}
 			if err := settings.Validate(); err != nil {
 				return err
+			}
+			if settings.ObjectStore.URL == "" {
+				clusterOptions.BackupDirectory = "backup"
 			}
 			clusterOptions.NodeArguments = config.FormatArguments(settingFlags)
 			return runDevCluster(command, options, clusterOptions)

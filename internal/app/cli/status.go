@@ -50,6 +50,9 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 		text.addLine("redundancy: %d logs without a spare voter, at least %d copies of history, %s of history to fetch",
 			status.NoSpareLogCount, status.MinHistoryCopies, formatBytes(status.MissingHistoryBytes))
 	}
+	if !status.HasBackup {
+		text.addLine("the cluster has no backup; see --object-store")
+	}
 	if appends := status.Appends; appends != nil {
 		text.addLine("publishers: %.1f appends/s with %.1f records/s, %.1f misses/s, p99 %s",
 			appends.AcknowledgedPerSecond, appends.RecordsPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))

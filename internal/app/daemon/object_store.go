@@ -12,7 +12,7 @@ import (
 func newStoreOpener(ctx context.Context, host Host, settings config.Node) (opener *backup.StoreOpener, err error) {
 	store := settings.ObjectStore
 	opener = &backup.StoreOpener{
-		Endpoint: store.Endpoint, FS: host.FS, Network: host.Network, AWS: host.AWS,
+		IsDisabled: store.URL == config.NoObjectStore, Endpoint: store.Endpoint, FS: host.FS, Network: host.Network, AWS: host.AWS,
 		AllowsPlaintext: store.AllowsPlaintext || (store.KeyFile == "" && settings.CertificateDirectory == ""),
 	}
 	if store.KeyFile != "" {

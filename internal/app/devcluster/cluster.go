@@ -43,6 +43,8 @@ type Options struct {
 	Secure bool
 	// Kafka opens a Kafka listener on each node, on NodeCount more ports after the others.
 	Kafka bool
+	// BackupDirectory, if not empty, is the object store, which may be relative to Directory. With Secure, Directory also gets its key.
+	BackupDirectory string
 	// NodeArguments are passed to every `weir serve`.
 	NodeArguments []string
 	// CommandPrefix, if not nil, returns a program with its arguments, such as taskset, that execs a node's command.
@@ -166,7 +168,7 @@ func (c *Cluster) newNode(index, firstPort, kafkaPort int) *Node {
 		"--peer-address=" + node.PeerAddress,
 		"--http-address=" + node.HTTPAddress,
 		"--join=" + strings.Join(seeds, ","),
-	}, c.options.NodeArguments...)
+	}, append(c.listBackupArguments(), c.options.NodeArguments...)...)
 	if c.options.Kafka {
 		node.KafkaAddress = config.FormatLoopbackAddress(kafkaPort)
 		node.Command = append(node.Command, "--kafka-address="+node.KafkaAddress)

@@ -23,6 +23,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.prepareTLS(); err != nil {
 		return err
 	}
+	if err := c.createBackupKey(); err != nil {
+		return err
+	}
 	for _, node := range c.Nodes {
 		if err := node.Start(); err != nil {
 			return err

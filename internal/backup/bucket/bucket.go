@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +22,9 @@ const (
 	maxOpenObjects = 1024
 	// Concurrency is the number of small requests that a caller should have in flight.
 	Concurrency = 32
+	// SegmentAge is the longest time for which a leader leaves data only in tail objects. It trades requests against the tail
+	// objects that a restore must read; see journal/backup.md.
+	SegmentAge = 3 * time.Hour
 )
 
 // Bucket is the backup of one cluster.
@@ -65,10 +69,31 @@ func (b *Bucket) PutMarker(ctx context.Context) error {
 	return b.putObject(ctx, b.formatMarkerName(), []byte(markerContent))
 }
 
-// Object is a tail or catalog object, with the wall clock of its writer.
+// Object is a tail or catalog object.
 type Object struct {
 	Name string
-	Time time.Time
+	// Time is by the clock of the writer, and StoreTime by that of the store.
+	Time, StoreTime time.Time
+}
+
+// ReadStoreTime returns the present time by the clock of the store, from a temporary object.
+func (b *Bucket) ReadStoreTime(ctx context.Context) (time.Time, error) {
+	name := fmt.Sprintf("%stime_%016x", objectstore.ProbeDirectory, rand.Uint64())
+	if err := b.store.Put(ctx, name, io.NewSectionReader(strings.NewReader("\n"), 0, 1)); err != nil {
+		return time.Time{}, err
+	}
+	info, err := b.store.Stat(ctx, name)
+	return info.ModifyTime, errors.Join(err, b.store.Delete(ctx, name))
+}
+
+// DeleteProbes deletes the temporary objects from before storeTime, which interrupted probes have left.
+func (b *Bucket) DeleteProbes(ctx context.Context, storeTime time.Time) error {
+	return objectstore.ListAll(ctx, b.store, objectstore.ProbeDirectory, objectstore.MaxPageSize, func(info objectstore.Info) error {
+		if info.ModifyTime.Before(storeTime) {
+			return b.store.Delete(ctx, info.Name)
+		}
+		return nil
+	})
 }
 
 // PutCatalog uploads state.
@@ -112,7 +137,7 @@ func (b *Bucket) Delete(ctx context.Context, name string) error { return b.store
 func (b *Bucket) listObjects(ctx context.Context, kind string, parseTime func(string) (int64, error)) (objects []Object, err error) {
 	err = objectstore.ListAll(ctx, b.store, b.formatDirectory(kind), objectstore.MaxPageSize, func(info objectstore.Info) error {
 		if unixNanos, err := parseTime(info.Name); err == nil {
-			objects = append(objects, Object{Name: info.Name, Time: time.Unix(0, unixNanos)})
+			objects = append(objects, Object{Name: info.Name, Time: time.Unix(0, unixNanos), StoreTime: info.ModifyTime})
 		}
 		return nil
 	})

@@ -69,7 +69,8 @@ var errVisitEnded = errors.New("the visitor has returned false")
 // VisitSegments lists the segment objects of log, newest first within each history, until visit returns false.
 func (b *Bucket) VisitSegments(ctx context.Context, log ids.LogID, visit func(Range) bool) error {
 	err := objectstore.ListAll(ctx, b.store, b.formatLogDirectory(log), objectstore.MaxPageSize, func(info objectstore.Info) error {
-		if r, err := b.parseSegmentName(log, info.Name); err == nil && !visit(r) {
+		r, err := b.parseSegmentName(log, info.Name)
+		if r.StoreTime = info.ModifyTime; err == nil && !visit(r) {
 			return errVisitEnded
 		}
 		return nil

@@ -44,10 +44,12 @@ type entry struct {
 
 var entryBytes = binary.Size(entry{})
 
-// Range is a part of a log's stream in one object. In a result of ListSegments, Start and End have only Byte and Offset.
+// Range is a part of a log's stream in one object. In a result of VisitSegments, Start and End have only Byte and Offset.
 type Range struct {
 	entry
-	Object    string
+	Object string
+	// StoreTime is that of a result of VisitSegments.
+	StoreTime time.Time
 	isSegment bool
 }
 
@@ -138,7 +140,7 @@ func (b *Bucket) ReadDirectory(ctx context.Context, name string) ([]Range, error
 	return ranges, nil
 }
 
-// CompleteRange returns r with the fields that a result of ListSegments lacks.
+// CompleteRange returns r with the fields that a result of VisitSegments lacks.
 func (b *Bucket) CompleteRange(ctx context.Context, r Range) (Range, error) {
 	if !r.isSegment {
 		return r, nil

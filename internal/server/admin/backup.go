@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	// uploadTimeout is how long VerifyBackup waits for the records that were committed when it began.
 	uploadTimeout     = 30 * time.Second
 	maxListedFailures = 1000
+	// maxPendingAge is the age of a record outside the backup from which the status has a problem.
+	maxPendingAge = time.Minute
 )
 
 // GetBackupStatus reports how far the object store lags behind the logs.
@@ -76,6 +79,22 @@ func (s *Service) collectBackupStatuses(ctx context.Context, state *catalog.Stat
 		}
 	}
 	return statuses
+}
+
+// addBackup reports the nodes whose uploads or restores fail or lag. It follows addNode.
+func (b *statusBuilder) addBackup() {
+	b.response.HasBackup = b.state.ObjectStore != "" &&
+		slices.ContainsFunc(b.response.Nodes, func(status *weirv1.NodeStatus) bool { return status.Backup.GetObjectStore() != "" })
+	for _, status := range b.response.Nodes {
+		name, backup := status.Node.Name, status.Backup
+		if age := backup.GetOldestPendingSeconds(); backup.GetError() != "" || age > maxPendingAge.Seconds() {
+			b.addProblem(severityWarning, "backup", name, logList{}, "the backup lacks records of %d logs that %s leads, up to %.0f s old: %s",
+				backup.PendingLogCount, name, age, cmp.Or(backup.Error, "the uploads are slow"))
+		}
+		if backup.GetRestoreError() != "" {
+			b.addProblem(severityWarning, "restore", name, logList{}, "%s %s", name, backup.RestoreError)
+		}
+	}
 }
 
 // VerifyBackup checks that the objects alone restore each log with the records that were committed when the call began.

@@ -44,6 +44,9 @@ func (s *Service) reportNodeStatus(request *weirv1.GetNodeStatusRequest) (*weirv
 	}
 	status.DegradedCause = health.Cause.String()
 	status.RoundTripMs = toMilliseconds(health.RoundTrip)
+	if s.Backup != nil {
+		status.Backup = s.Backup.GetRecentStatus()
+	}
 	status.ControllerFailure = s.cluster.DescribeControllerFailure()
 	status.RollbackPossible = local.IsRollbackPossible()
 	if self := state.Node(s.cluster.NodeID()); self != nil {

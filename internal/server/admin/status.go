@@ -173,6 +173,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	b.addClusterVersion()
 	b.addSuspendedRetention(ranked)
 	b.addControllerFailure()
+	b.addBackup()
 	b.addRefusedKafkaConsumers()
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
 	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare,

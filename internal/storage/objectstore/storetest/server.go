@@ -22,19 +22,36 @@ import (
 
 // Server implements the four S3 requests that objectstore makes. It checks the access key, but not the signature.
 type Server struct {
-	mutex     sync.Mutex
-	objects   map[string][]byte
-	startTime time.Time
+	mutex       sync.Mutex
+	objects     map[string][]byte
+	modifyTimes map[string]time.Time
 }
 
 // NewServer returns a server with an empty Bucket.
-func NewServer() *Server { return &Server{objects: map[string][]byte{}, startTime: time.Now().UTC()} }
+func NewServer() *Server {
+	return &Server{objects: map[string][]byte{}, modifyTimes: map[string]time.Time{}}
+}
 
 // CopyObjects returns the content of each object by its key. The caller must not change the contents.
 func (s *Server) CopyObjects() map[string][]byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return maps.Clone(s.objects)
+}
+
+func (s *Server) getModifyTime(key string) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.modifyTimes[key]
+}
+
+// AgeObjects makes all present objects older by age.
+func (s *Server) AgeObjects(age time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, modifyTime := range s.modifyTimes {
+		s.modifyTimes[key] = modifyTime.Add(-age)
+	}
 }
 
 // SetObject replaces an object behind the back of the clients. A nil content deletes it.
@@ -87,7 +104,7 @@ func (s *Server) putObject(writer http.ResponseWriter, header http.Header, key s
 	case expectedDigest != "" && expectedDigest != base64.StdEncoding.EncodeToString(digest[:]):
 		writeError(writer, http.StatusBadRequest, "BadDigest")
 	default:
-		s.objects[key] = body
+		s.objects[key], s.modifyTimes[key] = body, time.Now().UTC()
 		writer.Header().Set("ETag", `"opaque"`)
 	}
 }
@@ -112,7 +129,7 @@ func (s *Server) getObject(writer http.ResponseWriter, request *http.Request, ke
 		writeError(writer, http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
 	default:
 		writer.Header().Set("ETag", `"opaque"`)
-		http.ServeContent(writer, request, "", s.startTime, bytes.NewReader(data))
+		http.ServeContent(writer, request, "", s.getModifyTime(key), bytes.NewReader(data))
 	}
 }
 
@@ -131,13 +148,15 @@ func (s *Server) listObjects(writer http.ResponseWriter, query url.Values) {
 	maxKeys, _ := strconv.Atoi(query.Get("max-keys"))
 	startAfter := cmp.Or(query.Get("continuation-token"), query.Get("start-after"))
 	objects := s.CopyObjects()
-	maps.DeleteFunc(objects, func(key string, _ []byte) bool { return key <= startAfter || !strings.HasPrefix(key, query.Get("prefix")) })
+	maps.DeleteFunc(objects, func(key string, _ []byte) bool {
+		return key <= startAfter || !strings.HasPrefix(key, query.Get("prefix"))
+	})
 	for _, key := range slices.Sorted(maps.Keys(objects)) {
 		if len(result.Contents) == maxKeys {
 			result.IsTruncated = true
 			break
 		}
-		result.Contents = append(result.Contents, entry{key, len(objects[key]), s.startTime})
+		result.Contents = append(result.Contents, entry{key, len(objects[key]), s.getModifyTime(key)})
 		result.NextContinuationToken = key
 	}
 	_ = xml.NewEncoder(writer).Encode(result)

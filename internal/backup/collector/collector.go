@@ -1,0 +1,75 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// Interval is how often Collect should run.
+	Interval = 10 * time.Minute
+	// RestoreWindow is how long every past state stays restorable.
+	RestoreWindow = 7 * 24 * time.Hour
+	// expiryInterval is how often the segment objects of each log with a retention are listed.
+	expiryInterval = 24 * time.Hour
+)
+
+// Collector remembers what saves it requests.
+type Collector struct {
+	// segments has the results of findSegment that the last pass has used.
+	segments map[streamID]bucket.Range
+	// blockers has a range that was not covered, for each tail object that the last pass has kept.
+	blockers map[string]bucket.Range
+	// expiryTime is the store's time at the last search for expired records.
+	expiryTime time.Time
+}
+
+// New returns a Collector that knows nothing.
+func New() *Collector { return &Collector{} }
+
+// pass is one call of Collect.
+type pass struct {
+	bucket *bucket.Bucket
+	// now and horizon are by the store's clock. No state before horizon needs to be restorable.
+	now, horizon time.Time
+	current      *catalog.State
+	// boundary is the last catalog from before horizon, or nil.
+	boundary *catalog.State
+}
+
+// Collect makes one pass over target, which is the backup of the cluster with the catalog current.
+func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current *catalog.State) error {
+	now, err := target.ReadStoreTime(ctx)
+	if err != nil {
+		return err
+	}
+	p := &pass{bucket: target, now: now, horizon: now.Add(-RestoreWindow), current: current}
+	catalogs, err := target.ListCatalogs(ctx)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	if index := slices.IndexFunc(catalogs, func(object bucket.Object) bool { return object.StoreTime.Before(p.horizon) }); index >= 0 {
+		if p.boundary, err = target.ReadCatalog(ctx, catalogs[index]); err == nil {
+			err = p.deleteCatalogs(ctx, catalogs[index+1:])
+		}
+		errs = append(errs, err)
+	}
+	errs = append(errs, c.collectTails(ctx, p), target.DeleteProbes(ctx, now.Add(-expiryInterval)))
+	if now.Sub(c.expiryTime).Abs() >= expiryInterval && p.boundary != nil {
+		c.expiryTime = now
+		errs = append(errs, p.deleteExpiredSegments(ctx))
+	}
+	return errors.Join(errs...)
+}
+
+// isDeleted reports whether log was deleted before the horizon.
+func (p *pass) isDeleted(log ids.LogID) bool {
+	return p.boundary != nil && p.boundary.IsLogDeleted(log) && p.current.IsLogDeleted(log)
+}

@@ -1,0 +1,10 @@
+// Package collector deletes the objects of a backup that no restore needs: tail objects once segment objects cover them, and
+// deleted logs, expired records, former histories and old catalogs after RestoreWindow.
+//
+// Invariants:
+//   - An object is deleted only on the evidence of another one that the store has shown. An error or an absence never permits a
+//     deletion. So two collectors at a time are harmless, and so is one of a cluster that has been replaced.
+//   - Ages are by the clock of the store alone. No clock decides about a record that its log retains.
+//
+// One goroutine owns a Collector.
+package collector

@@ -1,0 +1,110 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+)
+
+// deleteCatalogs deletes catalogs, which precede the boundary, each after the segment objects of the deleted logs that it has.
+func (p *pass) deleteCatalogs(ctx context.Context, catalogs []bucket.Object) error {
+	isRemoved := map[ids.LogID]bool{}
+	for _, object := range slices.Backward(catalogs) {
+		state, err := p.bucket.ReadCatalog(ctx, object)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, log := range state.Logs() {
+			if p.isDeleted(log.ID) && !isRemoved[log.ID] {
+				if err := p.deleteSegments(ctx, log.ID, func(bucket.Range) (bool, error) { return true, nil }); err != nil {
+					return err
+				}
+				isRemoved[log.ID] = true
+			}
+		}
+		if err := p.bucket.Delete(ctx, object.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteSegments passes the segment objects of log to isExpired, newest first. It deletes those that this selects, oldest first,
+// so that an interruption leaves no gap.
+func (p *pass) deleteSegments(ctx context.Context, log ids.LogID, isExpired func(bucket.Range) (bool, error)) error {
+	var names []string
+	var selectionErr error
+	err := p.bucket.VisitSegments(ctx, log, func(segment bucket.Range) bool {
+		var isSelected bool
+		if isSelected, selectionErr = isExpired(segment); isSelected {
+			names = append(names, segment.Object)
+		}
+		return selectionErr == nil
+	})
+	err = errors.Join(err, selectionErr)
+	for index := len(names) - 1; index >= 0 && err == nil; index-- {
+		err = p.bucket.Delete(ctx, names[index])
+	}
+	return err
+}
+
+// deleteExpiredSegments deletes the segment objects that no state since the horizon needs.
+func (p *pass) deleteExpiredSegments(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(bucket.Concurrency)
+	for _, log := range p.boundary.Logs() {
+		if mayExpire(log) {
+			group.Go(func() error { return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx)) })
+		}
+	}
+	return group.Wait()
+}
+
+// mayExpire is false for a log that has kept all its records in one history, which saves its listing.
+func mayExpire(log *catalog.Log) bool {
+	hasHadRetention := log.Settings.RetentionBytes != 0 || log.Settings.RetentionAge != 0 || log.SettingsVersion != 0
+	return hasHadRetention || len(log.Recoveries) > 0 || catalog.IsInternalLog(log.Name)
+}
+
+// newExpiryFilter finds the last checkpoint before the horizon, and selects the objects whose records it has no longer retained.
+func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, error) {
+	var base bucket.Range
+	var firstOffset uint64
+	return func(segment bucket.Range) (isExpired bool, err error) {
+		if base.CheckpointIndex != 0 {
+			return p.supersedes(base, segment) || (segment.History == base.History && segment.End.Offset <= firstOffset), nil
+		}
+		if segment.CheckpointIndex != 0 && segment.StoreTime.Before(p.horizon) {
+			base = segment
+			firstOffset, err = p.readFirstOffset(ctx, base)
+		}
+		return false, err
+	}
+}
+
+func (p *pass) readFirstOffset(ctx context.Context, segment bucket.Range) (uint64, error) {
+	encoded, err := p.bucket.ReadCheckpoint(ctx, segment)
+	if err != nil {
+		return 0, err
+	}
+	decoded, err := checkpoint.Decode(encoded)
+	if err != nil {
+		return 0, err
+	}
+	state, err := sequencer.DecodeAppliedState(decoded.Sequencer)
+	if err != nil {
+		return 0, err
+	}
+	return state.FirstOffset(), nil
+}
