@@ -35,6 +35,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Pacing checkpoint fsyncs](checkpoint-pacing.md)
 - [Time to restart](restart-time.md)
 - [The object store's interface and envelope](object-store.md)
+- [Continuous backup, restore and tiering](backup.md)
 
 ## Flow control, overload and memory
 

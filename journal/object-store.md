@@ -1,7 +1,7 @@
 # The object store's interface and envelope
 
 Uploads, tiering and restores need immutable objects in S3 or a directory, and a format that is compressed, encrypted and readable by range.
-`internal/storage/objectstore` provides both. Nothing imports it yet; [the last section](#what-the-wiring-must-do) lists the caller's duties.
+`internal/storage/objectstore` provides both. [backup.md](backup.md) describes its caller, and [the last section](#what-the-wiring-must-do) lists that caller's duties.
 It has run against SeaweedFS 4.18 over HTTP, an in-memory server and a directory, but not against AWS or over TLS.
 
 ## The interface

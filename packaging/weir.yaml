@@ -10,3 +10,7 @@ data-dir: /var/lib/weir
 # http-address: 0.0.0.0:7402
 # join: [10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400]
 # certs-dir: /etc/weir/certs
+
+# For a backup, set these on every node; see docs/backup.md.
+# object-store: s3://BUCKET/PREFIX
+# object-store-key-file: /etc/weir/backup.key

@@ -84,6 +84,9 @@ func (c *capture) isCoveredBy(uploaded sequencer.UploadMark) bool {
 	return !c.mark.IsAfter(uploaded) || (uploaded.Byte == c.mark.Byte && uploaded.StateHash == c.mark.StateHash)
 }
 
+// maxObjectBytes is the content at which an object ends, if the memory limit allows it.
+const maxObjectBytes = 16 << 20
+
 // frameCopier moves frames from the local replicas into one object at a time.
 type frameCopier struct {
 	local       *node.Node
@@ -94,7 +97,7 @@ type frameCopier struct {
 
 func (s *Service) newFrameCopier(local *node.Node) *frameCopier {
 	// Each uploading goroutine holds one object and its encoding.
-	return &frameCopier{local: local, objectBytes: int(s.budgetBytes / (2 * (1 + segmentWorkerCount)))}
+	return &frameCopier{local: local, objectBytes: int(min(s.budgetBytes/(2*(1+segmentWorkerCount)), maxObjectBytes))}
 }
 
 func (f *frameCopier) isFull() bool { return f.builder.Size() >= f.objectBytes }

@@ -109,3 +109,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: WeirBackupFailing
+        expr: weir_backup_failing > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot upload to the object store"
+      - alert: WeirBackupBehind
+        expr: weir_backup_oldest_pending_seconds > 300
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup lacks records of {{ $labels.instance }} that are {{ $value | humanizeDuration }} old"

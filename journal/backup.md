@@ -1,0 +1,111 @@
+# Continuous backup, restore and tiering
+
+One `DELETE` destroyed a log, the only backup was a copy of stopped nodes, and a year of history did not fit the disks. The target is 100,000 logs on 60 nodes, of which
+10,000 are active at 100 MB/s together: at most 10 s of records lost, under $500 a month of requests, and a store that is never on the path of an append.
+[object-store.md](object-store.md) has the store and the envelope, and [storage-format.md](../docs/storage-format.md#backup) the names.
+
+**Built:** uploads, collection, verification, and a restore by copy. **Designed only:** everything under [What remains](#what-remains).
+
+## Objects hold ranges of the stream
+
+Frames are equal on all replicas, and files are not. So an object holds a range of frames between two positions, and the checkpoint of its end. Any replica can produce it,
+overlaps are harmless, and the hash chain verifies every read.
+
+| Object | Written by | When | Deleted |
+|---|---|---|---|
+| Tail: the new ranges of all logs that a node leads | Each node | Every 5 s | After 3 hours, once segment objects cover each range |
+| Segment: one range of one log, at most 16 MiB | The leader, from its disk | When tails have 64 MiB, 3 hours or half the retention of that log | 7 days after its records have expired |
+| Catalog | The catalog's leader | Within 5 s of a change other than placement | 7 days after the next |
+
+| Option that lost | Why |
+|---|---|
+| A segment object is one sealed segment | Quiet logs seal daily, so tails would live for a day: a million objects for a restore to read. Sealing every 3 hours instead gives eight times the local files |
+| Small segments of several logs share an object | One log without a retention then keeps the others' erased records for good. It would save at most $26 a month at the target |
+| A manifest object for each log | It doubles the PUTs. A name has the range, the checkpoint's index and the time, and inverted numbers put the newest first, so a listing is the manifest |
+| Compaction inside the bucket | The leader has the same frames on its disk, and reads them without a request |
+| Spooling 64 MiB to disk | It would write every record a third time. Objects of a sixth of `budget.Backup` stay in memory, for $58 a month more |
+| A follower uploads | It would spread the work, but only the leader can propose the entry |
+
+A log that is 64 MiB behind goes straight into segment objects. That is the first upload of an old log, the end of an outage, and a log above 13 MB/s, which is then uploaded only once.
+
+## What Raft commits
+
+`CommandRecordUploads` carries two marks, each a stream position with its checkpoint's index: how far tail objects reach, and how far segment objects do. There is one entry for
+each active log and round, 2,000 a second or 2% of the appends at the target. The marks only move forward, so a late or repeated entry is harmless.
+
+- A new leader continues at the committed marks. Without them it would list each of its 1,667 logs, and upload up to 64 MiB of each again.
+- Retention stops at the segment mark. Stopping at the tail mark would let the leader remove what it has yet to put into a segment object.
+- The entry changes the state, and must not cause another upload. So a mark has a hash of the state that changes without a frame: the first offset and the cursors.
+- `CommandBeginHistory` clears the marks, and the history's nonce is in each name. After a forced recovery the log is uploaded anew, and no reader has to find where two streams fork.
+  Nothing is uploaded between the forced term and that entry, when the state may be a part of both.
+
+The catalog records the store's identity. The key needs no field: the object `clusters/ID` is written once under the first key, and a node that cannot read it uploads nothing.
+
+## Collection
+
+The catalog's leader deletes, because the writer of a tail object may be gone. Its only evidence is other objects: a listed segment object with a checkpoint covers all before it in its history, since each
+begins at the end of an acknowledged one. A log counts as deleted if a catalog object that is 7 days old says so. Ages are by the store's clock, which a temporary object reveals. A node's clock that steps forward would
+otherwise end the 7 days early.
+
+A segment object whose upload was not recorded overlaps the next one. It stays until its records expire.
+
+## Restore
+
+One node plans: it reads the catalog, the directories of all tail objects, and one listing and checkpoint for each log. It commits each log with a `catalog.Origin`, which names a checkpoint, an end and the hash of the result.
+Each first voter builds that state by itself, imports the frames and installs both like a snapshot.
+
+| Option that lost | Why |
+|---|---|
+| The command reads the bucket and sends the frames | One machine carries everything, and nothing can later read in place |
+| Restore one replica, force it, and let the controller add the others | The log acknowledges appends with one copy, and 100,000 logs need 200,000 moves |
+| Append the records again | New timestamps and offsets, and no keys, cursors or producers |
+| Choose the cluster that has uploaded last | It may be a rehearsal. Several candidates are an error |
+
+The restore is a `catalog.Recovery` without a survivor, so every interface already tells a consumer about lost offsets. The log skips three times the usual distance, because its source may have skipped once after its last upload.
+Its index and term generation rise as in a salvage, and its state gives up its settings: their revision is from another catalog, and would outrank every change in this one.
+
+A time between two checkpoints replays the frames after the earlier one through the salvage code. It keeps that checkpoint's cursors, which are never beyond the end.
+
+## Requests
+
+Calculated for 30 days, at $0.005 for 1,000 PUTs or LISTs and $0.0004 for 1,000 GETs:
+
+| | 10,000 active logs, the others one append a day | All 100,000 active |
+|---|---|---|
+| Tail objects | $156 | $156 |
+| Segment objects, by size (100 MB/s) | $77 | $77 |
+| Segment objects, by age | at most $26 | $120 |
+| The collector's listings | at most $26 | at most $120 |
+| The collector's reads of directories | $25 | $25 |
+| The daily listing of logs with a retention, with a year of history | $45 | $45 |
+| **Sum** | **$355** | **$543** |
+
+| Age of a segment object | Tail objects that a restore reads | Both costs by age, all active |
+|---|---|---|
+| 1 hour | 43,000 | $720 |
+| **3 hours** | **130,000** | **$240** |
+| 1 day | 1,040,000 | $30 |
+
+## What failed
+
+- A cluster that was started with a wrong key, for a restore that then failed, left its marker. Every later restore failed on it. An unreadable backup without ranges is now no candidate.
+- The first status read the oldest pending record during the call, so a hung disk would have hung `/metrics`. A goroutine now samples it.
+
+## What remains
+
+In this order:
+
+1. **Key objects.** A leader uploads each key file to `keys/LOG/HISTORY/`, and a third mark records how far they reach. `keyfiles.Manager.OpenRequest` serves listings and files. Their checksums bind the log's ID, so a restore rewrites them.
+   Retention must then wait for that mark too. Until then a replica rebuilds the files from its frames, and `AppliedState.EndHistory` forgets the keys of removed records.
+2. **The store as a `fetcher.Source`.** `bucket.Stream.ReadFrames` is `FetchFrames`. A byte is found by listing its group of 16 GiB, and an offset or a time by a binary search over groups. A lookup by key
+   needs each segment's index: upload the `.idx` file as `indexes/LOG/...` when a segment is sealed, and keep only its filter's location in the manifest's 24 reserved bytes. Open the next objects ahead; one at a time gives 140 MB/s.
+3. **Restore in place.** Voters install the origin as a tail, whose history is one missing range with the origin as its source. H1 must count that range as in the object store, and a leader that lacks history must not hand over for it.
+   The plan then reads only the first page of each listing. The uploader copies the source's objects before it reports a backup, since the source's collector may delete them. Today each voter also reads a log's tail ranges one at a time, up to 2,160 of them.
+4. **Eviction (H4).** A replica replaces a sealed segment by a missing range once it ends below the committed segment mark, `CheckIdentity` passes, and the replica has read that range from the objects to the same hash.
+   It evicts the oldest first, down to `--local-history-bytes`, and never in an internal log. The first offset does not move (H5), so `Policy.FirstStoredOffset` must stay the log's and not the first local one. The fetcher must not fill such ranges, and H1 and H3 must not wait for them.
+   A new history can then no longer upload everything again: its marks start at the last common segment object, and its first object names the former history, which the collector must keep.
+5. **Undelete and protection.** A deletion first stops appends and waits for a last segment object, then removes the replicas. `weir log undelete` is a restore under the same name from the last catalog that has the log, with the deletion's known end
+   instead of a skip. Protection is a setting in the catalog that refuses a deletion and a lower retention.
+6. **A new store.** A counter beside the identity, repeated in the marks, lets an operator start the backup again after its objects are lost.
+7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records. The frames' three hashes could be recomputed instead of stored, which payments need to reach a quarter of their size.
+   Steady changes of a catalog of 100,000 logs upload it every 5 s, where deltas would do.
