@@ -38,7 +38,8 @@ func (s *Service) uploadSegments(ctx context.Context) {
 			if log == 0 {
 				break
 			}
-			if err = s.uploadSegment(ctx, target, log); errors.Is(err, engine.ErrUnknownLog) {
+			err = s.uploadSegment(ctx, target, log)
+			if errors.Is(err, engine.ErrUnknownLog) {
 				err = nil
 			} else if err != nil {
 				err = fmt.Errorf("log_id=%d: %w", log, err)
@@ -61,7 +62,8 @@ func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log 
 	}
 	copier := s.newFrameCopier(local)
 	for mark := s.progress.addCapture(c).uploads.Segment; c.mark.IsAfter(mark) && local.Leader(log) == s.member.NodeID(); {
-		if mark, err = copier.copyRange(ctx, c, getPosition(mark)); err != nil {
+		mark, err = copier.copyRange(ctx, c, getPosition(mark))
+		if err != nil {
 			return err
 		}
 		if err := target.PutSegment(ctx, &copier.builder); err != nil {

@@ -135,7 +135,8 @@ func (s *Service) newCatalogUploader() func(context.Context, *bucket.Bucket) err
 // watchStore sets s.bucket. A store that merely does not answer stays in use, since each upload shows that by itself.
 func (s *Service) watchStore(ctx context.Context) {
 	for delay := time.Duration(0); timer.Wait(ctx, delay); {
-		if delay = pollInterval; !s.member.Ready() {
+		delay = pollInterval
+		if !s.member.Ready() || s.member.ClusterVersion() < ids.ClusterVersion4 {
 			continue
 		}
 		err := s.checkStore(ctx)
@@ -144,7 +145,8 @@ func (s *Service) watchStore(ctx context.Context) {
 			continue
 		}
 		s.failures.recordResult(ctx, jobCheck, err)
-		if delay = checkInterval; err != nil {
+		delay = checkInterval
+		if err != nil {
 			s.bucket.Store(nil)
 			delay = tailInterval
 		}
@@ -154,9 +156,6 @@ func (s *Service) watchStore(ctx context.Context) {
 // checkStore writes nothing to a store of another identity, or with another key.
 func (s *Service) checkStore(ctx context.Context) error {
 	state := s.member.Catalog()
-	if err := state.RequireClusterVersion("--object-store", ids.ClusterVersion4); err != nil {
-		return err
-	}
 	store, err := s.getStore(ctx, state)
 	if err != nil {
 		return err

@@ -76,7 +76,8 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 		RestoredBytes: s.restoredBytes.Load(),
 	}
 	local := s.member.Node()
-	if local == nil || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
+	// A rolling upgrade waits for a healthy status, and the backup waits for the upgrade.
+	if local == nil || s.member.ClusterVersion() < ids.ClusterVersion4 || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
 		return status
 	}
 	if s.stores.URL == "" {

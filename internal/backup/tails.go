@@ -64,7 +64,8 @@ func (r *tailRound) addLog(ctx context.Context, log ids.LogID) error {
 		return nil
 	}
 	for !progress.hasBacklog() && mark != c.mark {
-		if mark, err = r.copyRange(ctx, c, getPosition(mark)); err != nil {
+		mark, err = r.copyRange(ctx, c, getPosition(mark))
+		if err != nil {
 			r.recordLogError(log, err)
 			return nil
 		}

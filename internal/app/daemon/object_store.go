@@ -16,7 +16,8 @@ func newStoreOpener(ctx context.Context, host Host, settings config.Node) (opene
 		AllowsPlaintext: store.AllowsPlaintext || (store.KeyFile == "" && settings.CertificateDirectory == ""),
 	}
 	if store.KeyFile != "" {
-		if opener.Keyring, err = backup.LoadKeyring(store.KeyFile); err != nil {
+		opener.Keyring, err = backup.LoadKeyring(store.KeyFile)
+		if err != nil {
 			return nil, fmt.Errorf("--object-store-key-file: %w", err)
 		}
 	}

@@ -70,7 +70,8 @@ var errVisitEnded = errors.New("the visitor has returned false")
 func (b *Bucket) VisitSegments(ctx context.Context, log ids.LogID, visit func(Range) bool) error {
 	err := objectstore.ListAll(ctx, b.store, b.formatLogDirectory(log), objectstore.MaxPageSize, func(info objectstore.Info) error {
 		r, err := b.parseSegmentName(log, info.Name)
-		if r.StoreTime = info.ModifyTime; err == nil && !visit(r) {
+		r.StoreTime = info.ModifyTime
+		if err == nil && !visit(r) {
 			return errVisitEnded
 		}
 		return nil

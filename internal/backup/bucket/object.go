@@ -125,7 +125,8 @@ func (b *Bucket) ReadDirectory(ctx context.Context, name string) ([]Range, error
 	entryCount := int(binary.LittleEndian.Uint32(trailer))
 	directoryBytes := entryCount*entryBytes + trailerBytes
 	if directoryBytes > len(suffix) {
-		if suffix, err = readSuffix(int64(directoryBytes)); err != nil {
+		suffix, err = readSuffix(int64(directoryBytes))
+		if err != nil {
 			return nil, fmt.Errorf("read the directory of %s: %w", name, err)
 		}
 	}

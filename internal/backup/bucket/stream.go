@@ -107,7 +107,7 @@ func (s *Stream) ReadFrames(ctx context.Context, from store.Position, endByte ui
 			if handleErr != nil {
 				return handleErr
 			}
-			if from.Byte > startByte || !(IsDamage(err) || errors.Is(err, objectstore.ErrNotFound)) {
+			if from.Byte > startByte || (!IsDamage(err) && !errors.Is(err, objectstore.ErrNotFound)) {
 				break
 			}
 		}
@@ -141,7 +141,8 @@ func (b *Bucket) readRange(ctx context.Context, r Range, from store.Position, en
 		frames := append(make([]byte, 0, len(pending)+readBytes), pending...)
 		count, readErr := io.ReadFull(reader, frames[len(frames):cap(frames)])
 		chunk := store.Chunk{Start: from, Frames: frames[:len(frames)+count]}
-		if chunk.End, err = chunk.VisitFrames(nil); err != nil {
+		chunk.End, err = chunk.VisitFrames(nil)
+		if err != nil {
 			return fmt.Errorf("verify the frames of %s: %w", r.Object, err)
 		}
 		wholeBytes := chunk.End.Byte - from.Byte

@@ -56,7 +56,8 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	}
 	var errs []error
 	if index := slices.IndexFunc(catalogs, func(object bucket.Object) bool { return object.StoreTime.Before(p.horizon) }); index >= 0 {
-		if p.boundary, err = target.ReadCatalog(ctx, catalogs[index]); err == nil {
+		p.boundary, err = target.ReadCatalog(ctx, catalogs[index])
+		if err == nil {
 			err = p.deleteCatalogs(ctx, catalogs[index+1:])
 		}
 		errs = append(errs, err)

@@ -47,7 +47,8 @@ func (p *pass) deleteSegments(ctx context.Context, log ids.LogID, isExpired func
 	var selectionErr error
 	err := p.bucket.VisitSegments(ctx, log, func(segment bucket.Range) bool {
 		var isSelected bool
-		if isSelected, selectionErr = isExpired(segment); isSelected {
+		isSelected, selectionErr = isExpired(segment)
+		if isSelected {
 			names = append(names, segment.Object)
 		}
 		return selectionErr == nil

@@ -84,7 +84,8 @@ func (t *tailPass) keepUnlessCovered(ctx context.Context, r bucket.Range) (isKep
 	if err == nil && segment.CheckpointIndex >= t.next.segments[getStreamID(r)].CheckpointIndex {
 		t.next.segments[getStreamID(r)] = segment
 	}
-	if isKept = err != nil || !t.coversRange(segment, r); isKept {
+	isKept = err != nil || !t.coversRange(segment, r)
+	if isKept {
 		t.next.blockers[r.Object] = r
 	}
 	return isKept, err

@@ -141,7 +141,8 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 	if err != nil || len(objects) == 0 {
 		return changeTime, err
 	}
-	if p.Latest, err = p.Source.ReadCatalog(ctx, objects[0]); err != nil {
+	p.Latest, err = p.Source.ReadCatalog(ctx, objects[0])
+	if err != nil {
 		return changeTime, err
 	}
 	current := slices.IndexFunc(objects, func(object bucket.Object) bool {
@@ -158,7 +159,8 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 		}
 		state := p.Latest
 		if index > 0 {
-			if state, err = p.Source.ReadCatalog(ctx, objects[index]); err != nil {
+			state, err = p.Source.ReadCatalog(ctx, objects[index])
+			if err != nil {
 				return changeTime, err
 			}
 		}

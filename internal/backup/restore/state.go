@@ -70,7 +70,8 @@ func loadCheckpoint(ctx context.Context, source *bucket.Bucket, stream *bucket.S
 		return nil, err
 	}
 	state := &State{stream: stream, baseIndex: decoded.Index}
-	if state.State, err = apply.DecodeState(decoded); err != nil {
+	state.State, err = apply.DecodeState(decoded)
+	if err != nil {
 		return nil, err
 	}
 	state.Start, err = stream.FindStart(ctx, state.Sequencer.FirstOffset(), state.Extent.End)

@@ -27,7 +27,7 @@ const (
 	// uploadTimeout is how long VerifyBackup waits for the records that were committed when it began.
 	uploadTimeout     = 30 * time.Second
 	maxListedFailures = 1000
-	// maxPendingAge is the age of a record outside the backup from which the status has a problem.
+	// maxPendingAge is the age of a record outside the backup from which the cluster is degraded.
 	maxPendingAge = time.Minute
 )
 
@@ -87,9 +87,11 @@ func (b *statusBuilder) addBackup() {
 		slices.ContainsFunc(b.response.Nodes, func(status *weirv1.NodeStatus) bool { return status.Backup.GetObjectStore() != "" })
 	for _, status := range b.response.Nodes {
 		name, backup := status.Node.Name, status.Backup
-		if age := backup.GetOldestPendingSeconds(); backup.GetError() != "" || age > maxPendingAge.Seconds() {
+		if age := backup.GetOldestPendingSeconds(); age > maxPendingAge.Seconds() {
 			b.addProblem(severityWarning, "backup", name, logList{}, "the backup lacks records of %d logs that %s leads, up to %.0f s old: %s",
 				backup.PendingLogCount, name, age, cmp.Or(backup.Error, "the uploads are slow"))
+		} else if backup.GetError() != "" {
+			b.addProblem(severityInfo, "backup", name, logList{}, "%s: %s", name, backup.Error)
 		}
 		if backup.GetRestoreError() != "" {
 			b.addProblem(severityWarning, "restore", name, logList{}, "%s %s", name, backup.RestoreError)
@@ -115,7 +117,8 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	}
 	response := &weirv1.VerifyBackupResponse{}
 	addFailure := func(failure *weirv1.BackupLog) {
-		if response.FailureCount++; len(response.Failures) < maxListedFailures {
+		response.FailureCount++
+		if len(response.Failures) < maxListedFailures {
 			response.Failures = append(response.Failures, failure)
 		}
 	}
