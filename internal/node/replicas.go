@@ -27,8 +27,8 @@ type ReplicaSpec struct {
 	Settings      catalog.ReplicaSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
-	// AllowsTail and DefersHistory are the fields of replica.HistoryPolicy.
-	AllowsTail, DefersHistory bool
+	// AllowsTail, DefersHistory and IsRestored are the fields of replica.HistoryPolicy.
+	AllowsTail, DefersHistory, IsRestored bool
 	// RecoveryPoints lists the forced recoveries of the log, oldest first.
 	RecoveryPoints []ids.RecoveryPoint
 }
@@ -36,7 +36,7 @@ type ReplicaSpec struct {
 func (n *Node) convertSettings(spec *ReplicaSpec) replica.Settings {
 	settings := &spec.Settings
 	return replica.Settings{
-		History: replica.HistoryPolicy{AllowsTail: spec.AllowsTail, IsDeferred: spec.DefersHistory},
+		History: replica.HistoryPolicy{AllowsTail: spec.AllowsTail, IsDeferred: spec.DefersHistory, IsRestored: spec.IsRestored},
 		Retention: sequencer.Retention{
 			MaxBytes: settings.RetentionBytes,
 			MaxAge:   settings.RetentionAge,

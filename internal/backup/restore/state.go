@@ -91,12 +91,24 @@ var errReplayEnded = errors.New("the replay has reached its last frame")
 // finish advances s over the following frames for which isIncluded is true, and begins another history.
 func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(store.FrameInfo) bool) error {
 	replay, hasFrames := apply.StartReplay(s.State), false
+	// A header waits for the frame after it, because no segment is empty.
+	var header *store.FrameInfo
+	addFrame := func(frame store.FrameInfo) error {
+		switch {
+		case !isIncluded(frame):
+			return errReplayEnded
+		case !frame.HasRecords && !frame.IsSeal:
+			header = &frame
+			return nil
+		case header != nil:
+			_ = replay.AddFrame(*header) // It fails only for records.
+		}
+		header, hasFrames = nil, true
+		return replay.AddFrame(frame)
+	}
 	err := s.stream.ReadFrames(ctx, s.Extent.End, endByte, func(chunk store.Chunk) (err error) {
 		_, visitErr := chunk.VisitFrames(func(frame store.FrameInfo) bool {
-			err = errReplayEnded
-			if isIncluded(frame) {
-				err, hasFrames = replay.AddFrame(frame), true
-			}
+			err = addFrame(frame)
 			return err == nil
 		})
 		return cmp.Or(err, visitErr)

@@ -254,6 +254,7 @@ func (r *reconciler) startReplicas(
 		}
 		spec.AllowsTail = log.ID != ids.CatalogLog && !catalog.IsInternalLog(log.Name)
 		spec.DefersHistory = log.IsHistoryDeferred(replica)
+		spec.IsRestored = log.Origin != nil && slices.Contains(log.Origin.Voters, replica)
 		spec.RecoveryPoints = log.ListRecoveryPoints()
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters

@@ -13,6 +13,8 @@ import (
 type HistoryPolicy struct {
 	// AllowsTail lets the replica vote before it has them. It is false for an internal log.
 	AllowsTail bool
+	// IsRestored means that no majority had the first records of the log, so an empty replica needs them before it counts (H1).
+	IsRestored bool
 	// IsDeferred means that the replica is on loan or about to be removed, and does not fetch them.
 	IsDeferred bool
 }
@@ -30,6 +32,7 @@ func (r *Replica) OnHistoryComplete() {
 // allowsTail is false for a replica that may have lost writes, because it does not know what it has acknowledged.
 func (r *Replica) allowsTail() bool {
 	isRestricted := r.core.IsRollbackPossible() || r.core.VoteFloor() != (raft.Position{})
+	isRestricted = isRestricted || (r.settings.History.IsRestored && r.core.LastIndex() == 0)
 	return r.settings.History.AllowsTail && r.host.ClusterVersion() >= ids.ClusterVersion4 && !isRestricted
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func TestLostClusterLosesAtMostTenSecondsAndReusesNoOffset(t *testing.T) {
@@ -269,6 +270,49 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 		successor.Nodes[0].Start()
 		successor.WaitUntilHealthy()
 		successor.VerifyReplicas()
+	})
+}
+
+func TestRestoredLogCommitsOnlyOnceAMajorityHasItsRecords(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		for range 100 {
+			_, err := c.Client.Append(t.Context(), "log", client.Record{Value: make([]byte, 50_000)})
+			require.NoError(t, err)
+		}
+		verifyBackup(t, c)
+		c.Destroy()
+		successor := c.StartSuccessor()
+		first, others := successor.Nodes[0], virtual.ListNames(successor.Nodes[1:]...)
+		successor.Network.SetLinks(others, []string{virtual.ObjectStoreHost}, network.Conditions{IsDropping: true})
+		successor.Network.SetLinks(others, []string{first.Name}, network.Conditions{BytesPerSecond: 1 << 20})
+		restore(t, successor, &weirv1.RestoreRequest{})
+		_, err := appendKeyed(t.Context(), successor, "log", "first")
+		require.NoError(t, err)
+		first.LosePower()
+		require.Len(t, readValues(t, successor, "log"), 101)
+	})
+}
+
+func TestLogIsRestoredToTheEndOfASegmentOrWithOnlyACursor(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log", "cursor")
+		require.NoError(t, c.Client.SetCursor(t.Context(), "cursor", "consumer", 0))
+		appendValues(t, c, "log", 0, 2, 70_000)
+		toTime := time.Now()
+		time.Sleep(time.Millisecond)
+		appendValues(t, c, "log", 2, 4, 70_000)
+		verifyBackup(t, c)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "log-copy", ToTimeUnixNanos: toTime.UnixNano()})
+		require.Len(t, readValues(t, c, "log-copy"), 2)
+		restore(t, c, &weirv1.RestoreRequest{Log: "cursor", NewName: "cursor-copy"})
+		_, err := c.Client.GetCursor(t.Context(), "cursor-copy", "consumer")
+		require.NoError(t, err)
+		for _, log := range []string{"log-copy", "cursor-copy"} {
+			appendValues(t, c, log, 0, 2, 70_000)
+		}
+		c.VerifyReplicas()
+		verifyBackup(t, c)
 	})
 }
 
