@@ -42,7 +42,6 @@ func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement
 	n.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
 		placements[log] = fetcher.Placement{
 			Replicas:      slices.DeleteFunc(slices.Clone(status.Configuration.Members()), isLocal),
-			Leader:        status.Leader.Node(),
 			VoterCount:    len(status.Configuration.Voters),
 			DefersHistory: status.DefersHistory,
 		}

@@ -51,7 +51,6 @@ type Store interface {
 type Placement struct {
 	// Replicas are the other members and the listed holders.
 	Replicas   []ids.ReplicaID
-	Leader     ids.NodeID
 	VoterCount int
 	// DefersHistory means that the local replica is lent, and does not fill its missing ranges yet.
 	DefersHistory bool
@@ -169,13 +168,7 @@ type attempt struct {
 func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 	next := &attempt{}
 	next.ctx, next.cancel = context.WithCancelCause(ctx)
-	getCost := func(node ids.NodeID) int {
-		if node == s.placement.Leader {
-			return transfer.CostLeader
-		}
-		return 0
-	}
-	next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, getCost, next.cancel)
+	next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, func(ids.NodeID) int { return 0 }, next.cancel)
 	if next.claim != nil {
 		node := next.claim.Node
 		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })

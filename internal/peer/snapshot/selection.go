@@ -5,6 +5,9 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/transfer"
 )
 
+// costLeader prefers a follower, whose disk is not on every append's path.
+const costLeader = 4
+
 // costCurrent keeps a transfer with its source, so that its rate can be measured. It is reversed
 // while the transfer is not gaining on the writers, which tries the other sources in turn.
 const costCurrent = -6
@@ -33,7 +36,7 @@ func (r *recovery) releaseSource(claim *transfer.Claim, hasStreamFailed bool) {
 func (r *recovery) computeSourceCost(node ids.NodeID) int {
 	cost := transfer.CostFailed * r.failureCounts[node]
 	if node == r.request.Leader {
-		cost += transfer.CostLeader
+		cost += costLeader
 	}
 	if node == r.meter.source.node {
 		if r.meter.isDiverging() {

@@ -12,8 +12,6 @@ import (
 
 // The cost of a source is the number of requests that it serves, plus these terms and those of the caller.
 const (
-	// CostLeader prefers a follower, whose disk is not on every append's path.
-	CostLeader = 4
 	// costSlow applies to a source whose rate is below 1/slowRateDivisor of another's.
 	costSlow        = 50
 	slowRateDivisor = 4
