@@ -60,9 +60,14 @@ func (n *Node) reportDamage(log ids.LogID, err error) {
 	if damage, hasPosition := errors.AsType[*store.DamagedFrameError](err); hasPosition {
 		select {
 		case n.damagedFrames <- damagedFrame{log: log, start: damage.Start}:
+			return
 		default:
 		}
 	}
+	n.requestScrub(log)
+}
+
+func (n *Node) requestScrub(log ids.LogID) {
 	select {
 	case n.damagedLogs <- log:
 	default:
@@ -79,6 +84,7 @@ func (n *Node) repairDamagedFrames() {
 			if (frame != failed || n.now()-failureTime >= repairRetryDelay) && !n.repairAt(frame.log, frame.start) {
 				failed, failureTime = frame, n.now()
 			}
+			n.requestScrub(frame.log)
 		case <-n.ctx.Done():
 			return
 		}

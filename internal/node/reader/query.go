@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
@@ -27,7 +28,7 @@ func (reader *Reader) ResolveQuery(ctx context.Context, log ids.LogID, q query.Q
 		// The read budget is free meanwhile, so a slow source delays no read of local records.
 		answer, err := reader.config.RunRemoteQuery(ctx, log, part)
 		if errors.Is(err, fetcher.ErrUnavailable) {
-			err = errors.Join(localErr, err)
+			err = fmt.Errorf("%w; %w", localErr, err)
 		}
 		return answer, err
 	})

@@ -19,7 +19,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -30,21 +29,13 @@ const (
 	unreadableOffset = historyRecordCount - 10
 )
 
-func createHistoryRecord(offset uint64) client.Record {
-	return client.Record{Key: fmt.Appendf(nil, "key-%d", offset), Value: []byte(fmt.Sprintf("value-%d-", offset) + strings.Repeat("v", 20_000))}
+// lowerLimits makes a stopped follower need a snapshot soon, and gives the history many segments.
+func lowerLimits(settings *config.Node) {
+	settings.BacklogLimitBytes, settings.SegmentBytes = 2*config.MiB, 256*config.KiB
 }
 
-// damageRecord waits until node has written the record at unreadableOffset, and changes its value.
-func damageRecord(c *virtual.Cluster, node *virtual.Node) {
-	c.WaitUntil("the record is in a segment", func(context.Context) error {
-		for _, path := range node.Disk.ListFiles("/") {
-			contents, _ := vfs.ReadFile(node.Disk.Files(), path) // A file may be removed meanwhile.
-			if index := bytes.Index(contents, createHistoryRecord(unreadableOffset).Value); index >= 0 && strings.HasSuffix(path, ".seg") {
-				return node.Disk.FlipBit(path, int64(index))
-			}
-		}
-		return fmt.Errorf("no segment of %s has offset %d", node.Name, unreadableOffset)
-	})
+func createHistoryRecord(offset uint64) client.Record {
+	return client.Record{Key: fmt.Appendf(nil, "key-%d", offset), Value: []byte(fmt.Sprintf("value-%d-", offset) + strings.Repeat("v", 20_000))}
 }
 
 // electLeaderWithoutHistory leaves a leader that has only a tail. Of the history's holders, one is stopped, and the other is
@@ -64,9 +55,9 @@ func electLeaderWithoutHistory(
 		require.NoError(t, err)
 		records = append(records, page.Records...)
 	}
-	damageRecord(c, slowHolder)
+	c.DamageValue(slowHolder, records[unreadableOffset].Value)
 	if damagesBoth {
-		damageRecord(c, stoppedHolder)
+		c.DamageValue(stoppedHolder, records[unreadableOffset].Value)
 	}
 	stoppedHolder.Stop()
 	leader.Start()
@@ -82,14 +73,14 @@ func electLeaderWithoutHistory(
 	return leader, slowHolder, stoppedHolder, records
 }
 
-func getPath(t *testing.T, c *virtual.Cluster, node *virtual.Node, format string, arguments ...any) (*http.Response, string) {
+func getPath(t *testing.T, c *virtual.Cluster, node *virtual.Node, format string, arguments ...any) (statusCode int, body string) {
 	response, err := c.NewHTTPClient(virtual.ClientHost).Get(
 		fmt.Sprintf("http://%s/v1/logs/%s/", node.Settings.HTTPAddress, topicName) + fmt.Sprintf(format, arguments...))
 	require.NoError(t, err)
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	contents, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	return response, string(body)
+	return response.StatusCode, string(contents)
 }
 
 // requireReadable reads, seeks and looks up expected through every interface. HTTP goes through a follower.
@@ -110,7 +101,7 @@ func requireReadable(t *testing.T, c *virtual.Cluster, expected client.StoredRec
 	require.Equal(t, []client.StoredRecord{expected}, matches)
 
 	replicas := slices.DeleteFunc(c.FindReplicas(topicName), func(node *virtual.Node) bool { return !node.IsRunning() })
-	_, body := getPath(t, c, replicas[1], "records?from=%d&limit=1", expected.Offset) //nolint:bodyclose // getPath closes it.
+	_, body := getPath(t, c, replicas[1], "records?from=%d&limit=1", expected.Offset)
 	require.Contains(t, body, base64.StdEncoding.EncodeToString(expected.Value))
 
 	b := connectBroker(t, c, replicas[0])
@@ -131,8 +122,8 @@ func requireUnavailable(t *testing.T, c *virtual.Cluster, leader, follower *virt
 			fmt.Sprintf("records?fromTimeUnixNanos=%d", unreadable.Timestamp.UnixNano()),
 			"lookup?key=" + base64.URLEncoding.EncodeToString(unreadable.Key),
 		} {
-			response, body := getPath(t, c, node, "%s", path) //nolint:bodyclose // getPath closes it.
-			require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, body)
+			statusCode, body := getPath(t, c, node, "%s", path)
+			require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
 			require.Contains(t, body, message)
 		}
 	}
@@ -144,10 +135,7 @@ func requireUnavailable(t *testing.T, c *virtual.Cluster, leader, follower *virt
 }
 
 func TestLeaderWithoutHistoryAnswersFromItsHolders(t *testing.T) {
-	options := virtual.Options{Configure: func(settings *config.Node) {
-		settings.BacklogLimitBytes, settings.SegmentBytes = 2*config.MiB, 256*config.KiB
-	}}
-	runWithTopic(t, options, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+	runWithTopic(t, virtual.Options{Configure: lowerLimits}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
 		leader, slowHolder, stoppedHolder, records := electLeaderWithoutHistory(t, c, false)
 		for _, offset := range []int{0, 1, historyRecordCount / 2, unreadableOffset - 20} {
 			requireReadable(t, c, records[offset])
@@ -182,10 +170,7 @@ func TestLeaderWithoutHistoryAnswersFromItsHolders(t *testing.T) {
 }
 
 func TestVerifyFailsWhileAVoterLacksARange(t *testing.T) {
-	options := virtual.Options{Configure: func(settings *config.Node) {
-		settings.BacklogLimitBytes, settings.SegmentBytes = 2*config.MiB, 256*config.KiB
-	}}
-	runWithTopic(t, options, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+	runWithTopic(t, virtual.Options{Configure: lowerLimits}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
 		leader, slowHolder, stoppedHolder, _ := electLeaderWithoutHistory(t, c, true)
 		slowHolder.Disk.SetSpeed(disk.DefaultSpeed)
 		stoppedHolder.Start()
