@@ -60,8 +60,8 @@ double the keys of a busy log, which is frames-3; a busy log has no other steps.
 - **A dead node of v0.3.0 filled the disks in silence.** A log with a retention of 5 MB reached 360 MB and stopped, and the status named only the version. Enforcing
   the retention needs the deleted check of the catalog, so the status reports `retention` instead. A warning on every upgrade would stop scripts that wait for `healthy`.
   With full disks, an empty replacement raised the version within 2 s. Appends resumed after 5.3 s in one run, and not within 60 s in the other, where only
-  the follower was full. It had no credit for an uncommitted append, behind which the upgrade entry and the replacement waited. That is full-follower in the
-  known issues, and needs no upgrade. No fix was tried.
+  the follower was full. It had no credit for an uncommitted append, behind which the upgrade entry and the replacement waited. That needs no
+  upgrade, and is [fixed](loans.md#a-full-follower).
 
 Three runs on real processes changed the age and the window 479 times under kills, freezes and blocked ports, two of them across a rolling upgrade. None of
 9,136 repeated keys and 4,758 reads showed an early expiry, whereas a check for limits of 1.5 times the size reported over 500 in each run. After a failover, 3,000 logs with

@@ -20,6 +20,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One more failure would stop {{ $value }} logs"
+      - alert: WeirSingleHistoryCopy
+        expr: sum by (job) (weir_logs_with_one_history_copy) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The old records of {{ $value }} logs have one reachable copy"
       - alert: WeirSlowFsync
         expr: histogram_quantile(0.9, rate(weir_wal_fsync_duration_seconds_bucket[2m])) > 0.1
         for: 2m

@@ -44,7 +44,8 @@ func (r *round) planReplicas() {
 	repairing := false
 	for _, log := range r.logs {
 		if log.report != nil && log.Moving {
-			r.plan.Moving = r.plan.Moving || log.isChangingVoters()
+			// A fetch for a loan is wasted once the absent node is back, so that must be noticed soon.
+			r.plan.Moving = r.plan.Moving || log.isChangingVoters() || !log.DefersHistory
 			p.countMove(log.Log, log)
 			// A search for balance would slow down the rounds that finish a repair, and move history because of a loan.
 			repairing = repairing || log.HasLoan() || (hasSameMembers(log.report.SettledVoters, log.Voters) &&

@@ -21,6 +21,7 @@
 //   - maintenance.go: when a leader proposes trims, seals and key expiry.
 //   - key_files.go, key_search.go: when idempotency keys move to files, and when a leader searches those.
 //   - settings.go: when a leader proposes its settings and the upgrade entry.
+//   - full_disks.go: how a trim or a change of voters passes appends that a full disk refuses.
 //   - credit.go: how much a follower accepts.
 //   - recovery.go: snapshot requests and installation.
 //   - throttle.go: the optional limit on writers during a long transfer.

@@ -178,6 +178,7 @@ func (r *Replica) Flush() {
 		if r.isLeader() {
 			r.advanceConfiguration(now)
 			r.runMaintenance(now)
+			r.maybeUnblockControlEntries()
 			r.fileKeys(now)
 		}
 		r.admitWaiting(now)

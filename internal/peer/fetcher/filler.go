@@ -53,6 +53,8 @@ type fillJob struct {
 	placement Placement
 	isEnabled bool
 	isRunning bool
+	// cancelTurn is set while isRunning.
+	cancelTurn context.CancelFunc
 	// rank is the number of reachable copies, or uncountedRank.
 	rank         int
 	missingBytes uint64
@@ -135,11 +137,14 @@ func (s *filler) refreshJobs(logs []ids.LogID) {
 		job.isEnabled = hasReplica && !job.placement.DefersHistory
 		if !job.isRunning {
 			s.rankJob(job)
+		} else if !job.isEnabled {
+			job.cancelTurn()
 		}
 	}
 }
 
 func (s *filler) finishTurn(job *fillJob) {
+	job.cancelTurn()
 	job.isRunning = false
 	s.running = slices.DeleteFunc(s.running, func(other *fillJob) bool { return other == job })
 	s.rankJob(job)
@@ -184,7 +189,9 @@ func (s *filler) startTurns(ctx context.Context) {
 		job.isRunning = true
 		s.running = append(s.running, job)
 		job.placement.isMove = job.placement.VoterCount > 1 && job.rank >= job.placement.VoterCount
-		go s.runTurn(ctx, job, job.placement, job.rank == uncountedRank, pieceCount)
+		turnContext, cancel := context.WithCancel(ctx)
+		job.cancelTurn = cancel
+		go s.runTurn(turnContext, job, job.placement, job.rank == uncountedRank, pieceCount)
 	}
 }
 

@@ -17,7 +17,7 @@ func (v *logView) hasSpare() bool { return v.log.ReplicaCount > 1 && v.canCommit
 // countHistoryCopies counts the replicas that have answered, and have every record up to their newest entries.
 func (v *logView) countHistoryCopies() uint32 {
 	return uint32(v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return status.State == string(replica.StateReplicating) && status.LastIndex > 0 && !status.LacksHistory
+		return status.State == string(replica.StateReplicating) && status.VoterCount > 0 && !status.LacksHistory
 	}))
 }
 

@@ -11,7 +11,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -157,8 +156,7 @@ func TestLostReplicaIsReplacedBesideAFullFollowerThatLacksAnAppend(t *testing.T)
 		f.Network.Heal()
 		f.restartWithoutFiles(lost, "")
 		time.Sleep(time.Minute)
-		err := tryAppend()
-		knownbug.ExpectFailure(t, "full-follower", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, tryAppend())
 
 		f.setFaults(full, &weirv1.Faults{DiskFull: new(false)})
 		time.Sleep(healTime)

@@ -1,0 +1,63 @@
+# Holders, loans and the return of a node
+
+A lost machine left its logs without a spare until `--repair-after` and a whole copy had passed, which is hours with 90 days of history.
+[The model](tail-model.md) gave the conditions under which a replica may vote with a tail. This entry is about carrying them in the product.
+
+## The report of history
+
+| Option | |
+|---|---|
+| An index in each append response, up to which the history is complete | A new wire format, and a mapping from stream bytes to indexes |
+| **One flag**: the replica lacks something | Chosen. A response without it vouches for everything up to its index, which is also what v0.3.0 sends |
+
+The flag reuses a bit that only appends had. The leader keeps the highest unflagged index of its term. A flagged response resets that and causes a
+probe, because it may have been overtaken.
+
+The check "at the commit index of that instant" can starve: if the old voters always answer first, the new majority is always one entry behind under
+load. The leader then holds its commit index until they have caught up, for at most 500 ms in 5 s. The joint configuration would wait for them anyway.
+
+## Holders
+
+| Option | |
+|---|---|
+| A list of holders in the Raft configuration | A new format. A holder gets no entries, so it knows no leader and campaigns, and its retention stops |
+| Only the catalog's list of retiring replicas | The same, and the simulator cannot check the release |
+| **Holders are learners** | Chosen. The release is the configuration without them. A returning node catches up by itself, and is a source |
+
+It costs a move one more commit. A move beside a dead voter now exchanges the voters but does not end, which is what H3 says.
+
+A node deletes a replica only when the catalog drops it, which follows the release, and the catalog never lists that ID again. A delayed call of the
+controller could still give a later leader with an old catalog a target with that ID. A watermark of generations in the configuration would stop that,
+but refuses a replica that was listed and never added. Instead a leader takes a target only from a call that is based on its own report of this term.
+That costs one round, 100 ms, after each election.
+
+## What the simulator found
+
+With tails it passed the checks of H1 to H3 at once, but seed 3562 of 20,000 never made progress again. X was on A and in B's WAL. C took a tail beyond X, and
+A's disk was destroyed. C led and paused B, whose snapshot must first copy X, because B had acknowledged it. C could not fetch X from B, which had not applied it, and B could
+not learn that X had committed, because C had compacted that part of its log. The model hides this: its replicas know what is committed.
+
+Comparing B's last term with that of C's checkpoint covers only the case without an election in between. So the sequencer's state now has the last index of each of
+the nine latest terms with a payload, and a leader tells a paused follower the one for its term. 40,000 seeds then passed. A follower that has missed more such terms
+can still wait, for as long as the other holder is down.
+
+Two more came from tests of whole clusters. A store that was inherited after the loss of a WAL took a tail, and dropped its frames beyond a hole, which were the only
+intact copy: they now count as acknowledged. And a log with a loan from a replaced catalog never returned to the recovered catalog's voters, because the controller compared only
+configurations without learners.
+
+## Loans
+
+The catalog keeps a log's *home voters* beside its voters, and each round derives the voters from them anew. That needs no record of which replica stands in for which, so a
+lost spare, a second absent node and a return are one case.
+
+- **10 s** before a loan exceeds a restart, and leaves room within the 30 s for a quiet round of 5 s and a change of controller.
+- **Zones.** Lending across zones would restore a spare after the loss of a zone, but doubles the load of the survivors and lets one zone commit alone.
+- **Balancing** stops during a loan. It would otherwise move history off the lenders.
+- **A stricter rule for balancing**, that every remaining node be healthy in that very round, left one node with 80% of the mean leader load while disks were often slow. It now
+  uses the verdict that lasts half a second.
+- **Tests of forced operations** stop a voter for 15 s so that it lags. With loans 14 of them had another set of replicas, so that package runs without loans, and the seeded runs cover both together.
+
+## A full follower
+
+With one node lost, a follower whose disk filled while an append was on its way refused it, and every trim and change of voters waited behind it. Credit for any append that a quorum
+needs would let a full disk take appends for ever. A follower already takes the entries before a new leader's first one from its reserve, so the leader ends its term in that case.
