@@ -87,13 +87,14 @@ func TestNodeMakesOneGroupCommitPerPeriodOnlyUnderLoad(t *testing.T) {
 	}
 }
 
-// The rate of the callers is above that at which the nodes batch an open loop, and below that of a busy node.
+// The rate of 2 callers is above that at which the nodes batch an open loop, and that of 16 makes them busy.
 func TestCallersThatWaitForEachResultKeepTheirLatency(t *testing.T) {
 	const linkDelay = 50 * time.Microsecond
 	runOnSingleCores(t, linkDelay, func(t *testing.T, c *Cluster) {
-		for _, callerCount := range []int{1, 2} {
+		for _, callerCount := range []int{1, 2, 16} {
 			load := loadgen.Config{Logs: 6, Publishers: callerCount, Duration: time.Second, RecordBytes: 16}
-			require.Less(t, c.StartLoad(load)().P99Ms, 3.0, "callerCount=%d", callerCount)
+			// An append takes up to 1.5 ms. A client can need a few periods to detect its closed loop.
+			require.Greater(t, c.StartLoad(load)().Acknowledged, int64(550*callerCount), "callerCount=%d", callerCount)
 		}
 	})
 }

@@ -20,11 +20,12 @@ const (
 	minOpenLoopPeriod = 3200 * time.Microsecond
 	// closedLoopDivisor shortens the ideal period for other publishers, whose rate may fall by as much as their latency rises.
 	closedLoopDivisor = 3
-	// A busy node, which batches whatever its publishers are, writes busyRatePerCore entries per second, or its appends
-	// wait for the CPU for busyQueueDelay. The loop runs before the clients, and would otherwise spend the time that they
-	// wait for on one iteration for each append.
+	// A busy node writes busyRatePerCore entries per second, or its appends wait for the CPU for minNoticeableDelay. The loop
+	// runs before the clients, and would otherwise spend the time that they wait for on one iteration for each append.
 	busyRatePerCore = 4250
-	busyQueueDelay  = 3 * time.Millisecond
+	// Other publishers' appends wait for cycles only on a busy node, and only if that wait or periodRoundTrips round trips
+	// take minNoticeableDelay.
+	minNoticeableDelay = 3 * time.Millisecond
 	// A period has periodRoundTrips round trips if it can, so that a frame arrives before the next cycle.
 	periodRoundTrips = 4
 	// minBatchPeriod is the shortest period. Each is a power of two times that, so different ones still begin together.
@@ -35,8 +36,9 @@ const (
 
 // loadMeter measures the load since sampleTime. The loop's owner has the fields that are not atomic.
 type loadMeter struct {
-	// period is a time.Duration, and 0 unless the node batches.
-	period                   atomic.Int64
+	// batchPeriod is the time.Duration that the node names to publishers, or 0. cyclePeriod is the same, or 0 if the loop
+	// does not work in cycles.
+	batchPeriod, cyclePeriod atomic.Int64
 	isBusy, hasSpareCapacity atomic.Bool
 
 	// queueDelay is the highest admission.Origin.QueueDelay.
@@ -72,7 +74,7 @@ func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Dura
 	m.sampleTime = now
 	queueDelay := time.Duration(m.queueDelay.Swap(0))
 	isOpenLoop := m.openLoopSurplus.Swap(0) > 0
-	isBusy := rate >= float64(busyRatePerCore*coreCount) || queueDelay >= busyQueueDelay
+	isBusy := rate >= float64(busyRatePerCore*coreCount) || queueDelay >= minNoticeableDelay
 	coreFactor := referenceCoreCount / float64(max(coreCount, referenceCoreCount))
 	idealPeriod := time.Duration(float64(weirv1.MaxBatchPeriod) * math.Sqrt(rate/referenceRate) * coreFactor)
 	leastPeriod := max(queueDelay, periodRoundTrips*roundTrip)
@@ -84,7 +86,11 @@ func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Dura
 	}
 	m.isBusy.Store(isBusy)
 	m.hasSpareCapacity.Store(!isBusy && idealPeriod < weirv1.MaxBatchPeriod)
-	m.period.Store(int64(period))
+	m.batchPeriod.Store(int64(period))
+	if !isOpenLoop && leastPeriod < minNoticeableDelay {
+		period = 0
+	}
+	m.cyclePeriod.Store(int64(period))
 }
 
 // roundPeriod returns the longest period up to limit, and at least minBatchPeriod.
@@ -96,14 +102,14 @@ func roundPeriod(limit time.Duration) time.Duration {
 	return period
 }
 
-func (m *loadMeter) getPeriod() time.Duration { return time.Duration(m.period.Load()) }
+func (m *loadMeter) getCyclePeriod() time.Duration { return time.Duration(m.cyclePeriod.Load()) }
 
-func (m *loadMeter) isBatching() bool { return m.getPeriod() > 0 }
+func (m *loadMeter) isBatching() bool { return m.getCyclePeriod() > 0 }
 
 // GetBatchPeriod returns the period at whose multiples publishers should send, or 0, and
 // weirv1.AppendStreamResponse.HasSpareCapacity. It does not block.
 func (set *Set) GetBatchPeriod() (period time.Duration, hasSpareCapacity bool) {
-	return set.loop.load.getPeriod(), set.loop.load.hasSpareCapacity.Load()
+	return time.Duration(set.loop.load.batchPeriod.Load()), set.loop.load.hasSpareCapacity.Load()
 }
 
 // IsBusy reports whether the load takes a large part of the node's CPU time. It does not block.

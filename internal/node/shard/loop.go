@@ -151,7 +151,7 @@ func (l *eventLoop) runInline() {
 
 // runOrScheduleCycle is runInline for inputs that wait for the next cycle while the node batches.
 func (l *eventLoop) runOrScheduleCycle() {
-	if period := l.load.getPeriod(); period > 0 {
+	if period := l.load.getCyclePeriod(); period > 0 {
 		l.cycle.schedule(period)
 	} else {
 		l.runInline()
@@ -197,9 +197,11 @@ func (l *eventLoop) iterate() bool {
 	l.progress.beginIteration(l.now)
 	work := l.pendingWork.Swap(0)
 	l.load.update(l.now, l.set.config.ThreadCount, l.set.services.Transport.MedianRoundTrip())
-	l.cycle.beginIteration(l.now, l.load.getPeriod())
+	l.cycle.beginIteration(l.now, l.load.getCyclePeriod())
 	if work >= minParallelWork && len(shards) > 1 {
-		l.flushMessages() // They must precede what their shards send through other outputs.
+		// What the first output holds must precede what its shards emit through other outputs.
+		l.flushMessages()
+		l.outputs[0].completions.flush()
 		l.runConcurrently(shards)
 	} else {
 		l.runInSequence(shards)
