@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
 const (
@@ -50,6 +51,7 @@ func (a *applier) runApplyWorker() {
 // applySlice applies the entries of next with one write. hasTrimmed means that a checkpoint would free files.
 func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
 	log := next.log
+	prefetchPayload(next.Entries, 0)
 	// The wait comes before the lock, so that it blocks neither checkpoints nor snapshots.
 	if slices.ContainsFunc(next.Entries, storesRecords) {
 		if err := a.waitForSpace(log); err != nil {
@@ -69,6 +71,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 	frames := (*buffer)[:0]
 	var loaded []raft.Entry
 	for i := range next.Entries {
+		prefetchPayload(next.Entries, i+1)
 		entry := &next.Entries[i]
 		if entry.Index <= state.Index {
 			continue
@@ -102,6 +105,16 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 	log.publishView(log.primary, state)
 	log.maybeCompleteHistory()
 	return state.Extent.Start != before.Start, nil
+}
+
+// prefetchPayload starts to load the payload at position, if there is one. It has left the CPU's cache since its commit.
+func prefetchPayload(entries []checkpoint.CommittedEntry, position int) {
+	// The CPU's own prefetcher continues after maxPrefetchedBytes.
+	const maxPrefetchedBytes = 2 << 10
+	if position < len(entries) {
+		data := entries[position].Data
+		prefetch.Slice(data[:min(len(data), maxPrefetchedBytes)])
+	}
 }
 
 // waitForSpace returns once the store of log may buffer another slice, or with errApplyStalled. On a full disk, only the

@@ -47,6 +47,9 @@ func (b *Batch) complete(err error) {
 // IsEmpty reports whether the batch has no records.
 func (b *Batch) IsEmpty() bool { return len(b.records) == 0 }
 
+// hasCopies reports whether the batch is the reclaimer's, which has only copies.
+func (b *Batch) hasCopies() bool { return !b.IsEmpty() && b.records[0].source != nil }
+
 func (b *Batch) addRecord(r record) {
 	b.records = append(b.records, r)
 	b.size = b.size.add(frameSize{r.computeSize(), r.computeMaxSummaryBytes()})

@@ -93,7 +93,7 @@ func (w *writer) takeQueuedBatches() error {
 	w.queueMutex.Lock()
 	defer w.queueMutex.Unlock()
 	for _, batch := range w.queue {
-		if !batch.IsEmpty() && batch.records[0].source != nil {
+		if batch.hasCopies() {
 			// Copies are validated against the index, which does not reflect earlier batches of the same
 			// frame, so they go first. There is at most one such batch at a time.
 			w.pending = slices.Insert(w.pending, 0, batch)
@@ -304,7 +304,7 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	}
 	w.index.mutex.Lock()
 	header.oldestSequence = w.index.findOldestLiveSequence()
-	if len(batches) > 0 {
+	if len(batches) > 0 && batches[0].hasCopies() {
 		batches[0].records = slices.DeleteFunc(batches[0].records, w.index.isOutdatedCopy)
 	}
 	w.index.mutex.Unlock()
@@ -413,6 +413,7 @@ func (w *writer) indexFrame(header *frameHeader, batches []*Batch) {
 	defer w.index.mutex.Unlock()
 	w.active.usedBytes = header.computeEnd()
 	for _, batch := range batches {
+		w.index.prefetchLogs(batch.records)
 		for i := range batch.records {
 			w.index.apply(&batch.records[i])
 		}
