@@ -29,7 +29,7 @@ const (
 	// A period has periodRoundTrips round trips if it can, so that a frame arrives before the next cycle.
 	periodRoundTrips = 4
 	// minBatchPeriod is the shortest period. Each is a power of two times that, so different ones still begin together.
-	minBatchPeriod = weirv1.MaxBatchPeriod / 4
+	minBatchPeriod = 2 * time.Millisecond
 	// loadSampleInterval is the least time between two decisions.
 	loadSampleInterval = 100 * time.Millisecond
 )
