@@ -51,6 +51,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Overload](overload.md)
 - [One admission rule](admission.md)
 - [Quiet logs under overload, and what each part of admission and the disk scheduler gains](admission-parts.md)
+- [A slow disk or a slow apply that quorums need](needed-replicas.md)
 - [Keeping within the memory limit](memory.md)
 - [One memory budget](memory-budget.md)
 - [Limits on what clients can make a node hold](resource-limits.md)
@@ -264,7 +265,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
-- [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
+- [journal-23: deadlines are missed while no majority is fast (partly open)](bug-journal-23-no-fast-majority.md)
 - [journal-24: an overload of large appends reaches quiet logs](bug-journal-24-quiet-logs.md)
 - [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
@@ -403,7 +404,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Kafka consumers lose a log on the smaller side of a network partition (open)](bug-subscribers-9-smaller-side.md)
 - [survivors-1: the survivor of an interrupted recovery was archived](bug-survivors-1-interrupted-recovery.md)
 - [survivors-2: a catalog from a lagging node archives a log's only replica](bug-survivors-2-lagging-catalog.md)
-- [thaw-busy: a new leader on busy disks keeps answering `busy` (open)](bug-thaw-sustained-busy.md)
+- [thaw-busy: a new leader on busy disks keeps answering `busy`](bug-thaw-sustained-busy.md)
 - [torn-archive: a torn tail made the export of an archive fail](bug-torn-archive-unsynced-tail.md)
 - [transfers-1: slow fsyncs outside the quorum turned an overload's busy into timeouts](bug-transfers-1-queue-as-latency.md)
 - [transfers-2: a quorum with a full disk replaced a stalled leader, and reads stopped](bug-transfers-2-election-with-a-full-voter.md)

@@ -1,5 +1,7 @@
 # A cold start admitted more than a slow disk could commit (cold-start) (open)
 
+The random failures of the test were fixed later: see [needed-replicas.md](needed-replicas.md#cold-start).
+
 - **Found by** `TestColdStartOnDisksOfThreeMegabytesPerSecond`. Above the peak it failed 2 of about 100 runs: once on goodput, once on quiet logs.
 - **Cause:** Startup kept its limit of 2 MiB, or went to Steady's 4 MiB, until the mean delay showed a long queue. That mean trails the queue, and apply
   had not yet taken its half of the disk. The excess reached into the measured seconds. In 3 of 20 runs, over 2,000 appends timed out.

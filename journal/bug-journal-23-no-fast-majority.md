@@ -1,4 +1,6 @@
-# journal-23: deadlines are missed while no majority is fast (open)
+# journal-23: deadlines are missed while no majority is fast (partly open)
+
+The first cause was fixed later: see [needed-replicas.md](needed-replicas.md#admission-beside-a-needed-disk).
 
 Known from the work on [health](health.md), [Kafka deadlines](kafka-deadlines.md) and [overload](overload.md).
 

@@ -1,4 +1,6 @@
-# thaw-busy: a new leader on busy disks keeps answering `busy` (open)
+# thaw-busy: a new leader on busy disks keeps answering `busy`
+
+Fixed later: see [needed-replicas.md](needed-replicas.md#refusals-that-outlast-an-overload).
 
 Found by repeated runs of the scenario `thaw-on-busy-disks-leader` on a machine of 32 cores with a load of 35 to 90. It failed in 1 of 24.
 

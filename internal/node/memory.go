@@ -14,10 +14,12 @@ func (n *Node) resizeBudgets() {
 	n.budgetPercent.Store(percent)
 	n.admission.SetPressure(n.now(), time.Now().UnixNano(), admission.Pressure{
 		MemoryPercent: 100 - percent, DiskPercent: n.disk.PressurePercent(),
-		SyncLatency: n.health.Load().FindSyncLatency(),
+		SyncLatency: n.findSyncLatency(),
 	})
 	cacheLimitBytes := memory.ComputeCacheBytes(n.config.MemoryLimit, percent, n.pool.CountAccounts())
 	n.SetCacheLimit(cacheLimitBytes)
 	freeCacheBytes := entrycache.ComputeHighWatermark(cacheLimitBytes) - n.ComputeCacheBytes()
-	n.engine.SetBufferLimit(memory.ComputeWriteBufferBytes(n.config.MemoryLimit, percent, freeCacheBytes))
+	bufferLimitBytes := memory.ComputeWriteBufferBytes(n.config.MemoryLimit, percent, freeCacheBytes)
+	n.engine.SetBufferLimit(bufferLimitBytes)
+	n.shareDisk(bufferLimitBytes)
 }

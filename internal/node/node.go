@@ -88,6 +88,7 @@ type Node struct {
 	damagedLogs        chan ids.LogID
 	conversionRequests chan struct{}
 	trimSearches       chan trimSearch
+	diskShare          diskShare
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 

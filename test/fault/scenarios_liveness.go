@@ -47,7 +47,8 @@ func runPauseCancelsCatchUp(r *Run) {
 		}
 		appliedOffset = replica.GetAppliedOffset()
 	}
-	r.SetFaults(NewApplyLimit(loadBytes/10), c)
+	// With slow apply alone, the follower would import frames instead of pausing.
+	r.SetFaults(&Faults{ApplyBytesPerSecond: new(uint64(loadBytes / 10)), DiskBytesPerSecond: new(uint64(loadBytes / 5))}, c)
 	r.WaitUntil(2*CallTimeout, c.Name+" pauses", func() error {
 		checkFollower()
 		if r.FetchCounter(MetricPauses, c) == 0 {
@@ -55,7 +56,7 @@ func runPauseCancelsCatchUp(r *Run) {
 		}
 		return nil
 	})
-	r.SetFaults(NewApplyLimit(loadBytes*3/2), c)
+	r.SetFaults(&Faults{ApplyBytesPerSecond: new(uint64(loadBytes * 3 / 2)), DiskBytesPerSecond: new(uint64(0))}, c)
 	r.Require(true, "the follower converges", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c).Seconds())
 	countPauses := r.TrackCounter(MetricPauses, c)
 	for endTime := r.Now() + r.SelectDuration(3*time.Second, time.Minute); r.Now() < endTime; r.Sleep(100 * time.Millisecond) {
@@ -246,7 +247,7 @@ func runOneWayPartition(r *Run) {
 
 func runFullWindowAtFailover(r *Run) {
 	// The node's entry budget follows from its memory limit, and small records reach it soonest. No single log
-	// reaches the limit of a replica, so the first pause means that the node's budget is exhausted.
+	// reaches the limit of a replica, so the first pause or import means that the node's budget is exhausted.
 	r.StartCluster(Settings{MemoryLimitBytes: Select[int64](r, 128*MiB, 0), BacklogLimitEntries: 1_000_000})
 	logs := r.CreateLogs(Select(r, 30, 2000), 3)
 	a, b, c := r.FindRoles(logs[0])
@@ -254,8 +255,8 @@ func runFullWindowAtFailover(r *Run) {
 	filler := r.StartLoad(LoadOptions{Logs: logs, Rate: Select(r, 20_000, 80_000), ValueBytes: 16})
 	r.WaitUntil(4*CallTimeout, "the budget of "+c.Name+" is full", func() error {
 		r.Sleep(200 * time.Millisecond)
-		if r.FetchCounter(MetricPauses, c) == 0 {
-			return fmt.Errorf("%s is 0", MetricPauses)
+		if r.FetchCounter(MetricPauses, c)+r.FetchCounter(MetricSnapshotsInstalled, c) == 0 {
+			return fmt.Errorf("%s and %s are 0", MetricPauses, MetricSnapshotsInstalled)
 		}
 		return nil
 	})

@@ -14,7 +14,7 @@ func init() {
 	Register("hung-disk-replaced", "the replicas of a node that answers, but whose disk hangs, move to other nodes", func(r *Run) {
 		runDegradedNodeReplacement(r, NewFsyncDelay(time.Hour))
 	})
-	Register("pausing-replica-replaced", "the replicas of a node that applies too slowly, and so keep pausing, move to other nodes", func(r *Run) {
+	Register("pausing-replica-replaced", "the replicas of a node that applies too slowly, and so keep importing or pausing, move to other nodes", func(r *Run) {
 		runDegradedNodeReplacement(r, NewApplyLimit(1))
 	})
 	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack",

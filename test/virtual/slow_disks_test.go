@@ -81,7 +81,7 @@ func TestAppendsAfterAHandoverToSlowFollowersDoNotMiss(t *testing.T) {
 
 func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 	t.Parallel()
-	expectMissedAppends(t, "journal-23", Options{}, func(t *testing.T, c *Cluster) *loadgen.Result {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
 		restarted, slow := c.Nodes[0], c.Nodes[1]
 		waitForResult := c.StartLoad(loadgen.Config{
 			Logs: 12, Rate: 100, RecordBytes: 4096, Duration: 18 * time.Second, Verify: true,
@@ -93,7 +93,8 @@ func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 		time.Sleep(60 * time.Millisecond) // The node opens its WAL at full speed.
 		restarted.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1e6})
 		slow.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
-		return waitForResult()
+		result := waitForResult()
+		require.Zero(t, result.CountMissed(), result.FirstError)
 	})
 }
 

@@ -21,6 +21,9 @@ const (
 	minQueueDelay = 40 * time.Millisecond
 	// longQueueDelay is the queue from which the measured capacity alone sets the limit.
 	longQueueDelay = 200 * time.Millisecond
+	// An overloaded node is idle while it holds at most 1/idleDivisor of its limit. Its queue then grows idleGain times
+	// as fast as time passes, up to longQueueDelay. Against its decay, that leaves the node idle for about 5% of the time.
+	idleDivisor, idleGain = 32, 10
 	// Every state becomes Steady after stateTimeout and backoffDelayCount commit delays without a refusal. A client that
 	// has backed off needs those to fill the limit again.
 	stateTimeout, backoffDelayCount = time.Second, 3
@@ -98,8 +101,10 @@ type Controller struct {
 	pressure Pressure
 
 	budgetBytes int64
-	// queueDelay falls from steadyQueueDelay to minQueueDelay during an overload.
+	// queueDelay falls from steadyQueueDelay to minQueueDelay during an overload, unless the node becomes idle.
 	queueDelay time.Duration
+	// idleDuration is the idle time from the estimator's last sample to heldTime, when heldBytes last changed.
+	idleDuration, heldTime time.Duration
 	// burstBytes is the lowest limit while there is no queue. It is 0 once an overload has shown the capacity.
 	burstBytes int64
 	// limitBytes follows from the fields above; see updateLimit.
@@ -170,10 +175,21 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	}
 	c.refused.Remove(&request.Producer)
 	c.rankBytes[reservation.rank] += int64(reservation.sizeBytes)
-	c.heldBytes += int64(reservation.sizeBytes)
+	c.addHeldBytes(now, int64(reservation.sizeBytes))
 	c.tokens.addBytes(reservation.tokenBucket, int64(reservation.sizeBytes))
 	c.logBytes[reservation.bucket] += reservation.sizeBytes
 	return reservation, true
+}
+
+func (c *Controller) addHeldBytes(now time.Duration, deltaBytes int64) {
+	// The times of concurrent callers can be slightly out of order.
+	if now > c.heldTime {
+		if c.state == Overloaded && c.heldBytes <= c.limitBytes/idleDivisor {
+			c.idleDuration += now - c.heldTime
+		}
+		c.heldTime = now
+	}
+	c.heldBytes += deltaBytes
 }
 
 func (c *Controller) refuseRequest(now time.Duration, request *Request) {
@@ -218,7 +234,7 @@ type Completion struct {
 func (c *Controller) Release(now time.Duration, completion Completion) {
 	reservation := completion.Reservation
 	sizeBytes := int64(reservation.sizeBytes)
-	c.heldBytes -= sizeBytes
+	c.addHeldBytes(now, -sizeBytes)
 	c.tokens.addBytes(reservation.tokenBucket, -sizeBytes)
 	c.rankBytes[reservation.rank] -= sizeBytes
 	c.logBytes[reservation.bucket] -= reservation.sizeBytes
@@ -337,7 +353,11 @@ func (c *Controller) applySample(now, step time.Duration) {
 	if c.state == Overloaded {
 		// While the queue shrinks, half of the capacity remains for new appends.
 		c.queueDelay = max(c.queueDelay-step/2, minQueueDelay)
+		// Publishers that pause after a refusal need a queue that outlasts the pause. Without one the commit rate never
+		// shows a higher capacity, and their refusals keep the state.
+		c.queueDelay = max(c.queueDelay, min(c.queueDelay+idleGain*c.idleDuration, longQueueDelay))
 	}
+	c.idleDuration = 0
 	if c.isSaturated(now) {
 		c.estimator.decayCapacity(step)
 	}

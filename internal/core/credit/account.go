@@ -44,6 +44,8 @@ type Account struct {
 	pinned    raft.LogSize
 	guarantee raft.LogSize
 	used      [resourceCount]int64
+	// excessPercent is the part of the replica's backlog limit that backlog takes beyond slackPercent.
+	excessPercent int64
 }
 
 // NewAccount returns an empty account. An exempt account is never refused for the node's sake, not even on
@@ -82,8 +84,20 @@ func (a *Account) SetBacklog(backlog raft.LogSize) {
 	a.backlog = backlog
 	a.guarantee = a.guarantee.Subtract(delta.Max(raft.LogSize{})).Max(raft.LogSize{})
 	a.deltaBuffer.addBacklog(a.pool, delta)
+	a.updateExcess()
 	raiseTo(&a.pool.peak.bytes, backlog.Bytes)
 	raiseTo(&a.pool.peak.entries, backlog.Entries)
+}
+
+func (a *Account) updateExcess() {
+	var percent int64
+	if limit := a.pool.limits.ReplicaBacklog; !a.backlog.Fits(limit.Divide(100 / slackPercent)) {
+		percent = max(int64(a.backlog.PercentOf(limit))-slackPercent, 0)
+	}
+	if percent != a.excessPercent {
+		a.pool.excessPercent.Add(percent - a.excessPercent)
+		a.excessPercent = percent
+	}
 }
 
 // SetPinned records the checkpointed entries that a leader keeps in the WAL for its followers.

@@ -27,6 +27,8 @@ const (
 	Applying
 	// Committed is the part of the backlog that apply can free. It has no budget of its own.
 	Committed
+	// Awaited is the part of Undurable that belongs to Needed replicas. It has no budget of its own either.
+	Awaited
 	resourceCount
 
 	stateResourceCount = Cursors + 1
@@ -34,6 +36,13 @@ const (
 
 // payloadThreshold divides a payload budget among the replicas.
 const payloadThreshold budget.Threshold = 2
+
+// The backlog slack falls from slackPercent of a replica's limit on, over slackRangePercent of it.
+const slackPercent, slackRangePercent = 50, 25
+
+// slowDiskCheckpointFactor spaces the checkpoints after SetWALRate. Each would write what apply has deferred, and an
+// urgent snapshot waits for those in progress.
+const slowDiskCheckpointFactor = 12
 
 // counter fills a cache line, because all shards update it.
 type counter struct {
@@ -81,6 +90,13 @@ type Pool struct {
 	freeSlots counter
 	// accountCount is the number of accounts that are not closed.
 	accountCount counter
+	// excessPercent is the sum of Account.excessPercent.
+	excessPercent counter
+	// walRate is the argument of SetWALRate.
+	walRate counter
+	// isNeeded and quorumDelay are the next results of TakeNeed and TakeQuorumDelay.
+	isNeeded    atomic.Bool
+	quorumDelay counter
 }
 
 // NewPool returns the pool of a node with the given limits.
@@ -119,6 +135,12 @@ func (p *Pool) Backlog() raft.LogSize { return p.backlog.load() }
 // BacklogPercent returns Backlog as a percentage of the node's limit.
 func (p *Pool) BacklogPercent() int { return p.Backlog().PercentOf(p.limits.NodeBacklog) }
 
+// ComputeBacklogSlack returns 1 while no replica holds over half of its backlog limit, and falls to 0 as one reaches
+// three quarters. The excesses of several replicas add up.
+func (p *Pool) ComputeBacklogSlack() float64 {
+	return max(1-float64(p.excessPercent.Load())/slackRangePercent, 0)
+}
+
 // PeakReplicaBacklog returns the highest backlog that any replica has reached, in each unit.
 func (p *Pool) PeakReplicaBacklog() raft.LogSize { return p.peak.load() }
 
@@ -133,6 +155,8 @@ func (p *Pool) CheckpointInterval() time.Duration {
 		return p.limits.CheckpointInterval / 10
 	case percent >= 24:
 		return p.limits.CheckpointInterval / 4
+	case p.walRate.Load() > 0:
+		return p.limits.CheckpointInterval * slowDiskCheckpointFactor
 	}
 	return p.limits.CheckpointInterval
 }

@@ -65,7 +65,7 @@ const (
 	FlagUnanimous
 	// FlagUseReserve marks an append from a leader whose no-op is not committed.
 	FlagUseReserve
-	// FlagUrgent marks a recovery request to a follower that the quorum needs.
+	// FlagUrgent marks an append to a recovering or slow follower that the quorum needs.
 	FlagUrgent
 	// FlagRepeated marks a vote request that follows an earlier one of its term. On a MessagePreVoteResponse it
 	// answers such a request while the vote is not durable.

@@ -38,7 +38,7 @@ type progress struct {
 	noticeDeadline time.Duration
 	// readRound is the newest round of leadership confirmation that the follower has acknowledged.
 	readRound uint64
-	// Invariant: recovery is zero in FollowerReplicating.
+	// Invariant: recovery.TargetIndex is zero in FollowerReplicating.
 	recovery   SnapshotRequest
 	pauseCount uint32
 	// isOutsideCommitQuorum is true if the last commit did not need this follower. It still overtakes one that becomes

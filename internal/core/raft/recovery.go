@@ -2,6 +2,9 @@ package raft
 
 // This file holds the leader's side of replicating -> paused -> recovering -> replicating.
 
+// maxWriteTimeoutCount is the number of probe timeouts, about a second, after which a follower's write has stalled.
+const maxWriteTimeoutCount = 3
+
 // isRequired reports whether the log has no quorum of replicating voters without p.
 func (r *Raft) isRequired(p *progress) bool {
 	return r.configuration().IsVoter(p.id) &&
@@ -19,23 +22,37 @@ func (r *Raft) shouldPause(p *progress) bool {
 	if p.next <= r.log.base {
 		return true
 	}
-	return p.next <= r.commit && p.creditReported && !p.hasCreditFor(r.log.at(p.next)) &&
+	// A slow disk returns credit with each write that it completes.
+	isWriting := p.match+1 < p.next && p.timeoutCount < maxWriteTimeoutCount
+	return !isWriting && p.next <= r.commit && p.creditReported && !p.hasCreditFor(r.log.at(p.next)) &&
 		!r.options.PauseLag.Covers(r.log.clientSize(p.next-1, r.commit)) &&
 		p.next <= r.computeSnapshotIndex() && !r.isRequired(p)
 }
 
-// updateRecovery pauses p if necessary, and tells a follower in recovery when the quorum needs it.
+// isUrgent reports whether the log's commits wait for p. That matters only to a follower that recovers or is slow.
+func (r *Raft) isUrgent(p *progress) bool {
+	if p.state != FollowerReplicating {
+		return r.isRequired(p)
+	}
+	if p.status.Health == 0 || !r.configuration().IsVoter(p.id) {
+		return false
+	}
+	// A follower that is catching up, or lacks credit, cannot commit the next entry in place of p.
+	return !r.hasQuorumWith(func(other *progress) bool {
+		return other != p && other.isReplicating() && other.match >= r.commit &&
+			other.creditLimit.Covers(r.log.totalAt(r.log.last))
+	})
+}
+
+// updateRecovery pauses p if necessary, and tells it when the quorum needs it.
 func (r *Raft) updateRecovery(p *progress) {
-	if p.state == FollowerReplicating {
-		if !r.shouldPause(p) {
-			return
-		}
+	if p.state == FollowerReplicating && r.shouldPause(p) {
 		p.becomePaused(r.computeSnapshotIndex())
 		if r.configuration().IsVoter(p.id) {
 			p.pauseCount++
 		}
 	}
-	if urgent := r.isRequired(p); urgent != p.recovery.Urgent {
+	if urgent := r.isUrgent(p); urgent != p.recovery.Urgent {
 		p.recovery.Urgent = urgent
 		p.probeDue = true
 	}

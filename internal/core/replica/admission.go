@@ -17,6 +17,9 @@ const (
 	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
 	// after a failover the followers can take all of it.
 	uncommittedWindowDivisor = 4
+	// An append with a long timeout waits for its followers' credit for up to 1/longWaitDivisor of that. A slow disk
+	// returns credit only with each group commit, and a publisher that is refused in between loses its window.
+	longWaitDivisor = 20
 	// maxHandoverWait replaces credit.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
 	// load. On fast disks it outlasts a transfer that times out. It is below the time after which a client suspects the
 	// node.
@@ -103,7 +106,11 @@ func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.
 	if cause == CauseHandover {
 		return request.arrivalTime + min(maxHandoverWait+r.computeHandoverDelay(), timeout/2)
 	}
-	return request.arrivalTime + min(r.limits.MaxAdmissionWait, timeout/4)
+	wait := min(r.limits.MaxAdmissionWait, timeout/4)
+	if cause == CauseQuorumCredit {
+		wait = max(wait, min(timeout/longWaitDivisor, maxHandoverWait))
+	}
+	return request.arrivalTime + wait
 }
 
 type admissionState struct {
@@ -289,7 +296,13 @@ func (r *Replica) checkAdmission(
 	if r.credit.isStarved {
 		return refuseBacklog
 	}
+	if r.credit.isNeeded && !entry.Fits(r.account.LimitToWALRate(entry, credit.Needed)) {
+		return refuseBacklog
+	}
 	if !r.core.CheckQuorumCredit(int(size)) {
+		if r.awaitsFirstResponse(now) {
+			return refuseHandover
+		}
 		return refuseQuorumCredit
 	}
 	if !r.recovery.throttle.hasTokens(now) {

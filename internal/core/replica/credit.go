@@ -18,6 +18,11 @@ const (
 type creditState struct {
 	// isStarved means that the last credit computed was too small for normal operation.
 	isStarved bool
+	// isLimitedByWAL means that the last advertised credit was that small because of the queue of a slow disk.
+	isLimitedByWAL bool
+	// isNeeded means that the log's commits wait for this replica, if it is slow. A follower learns that from each
+	// append. isReceiving is true while the core handles one.
+	isNeeded, isReceiving bool
 	// advertised and useReserve belong to the last answer to the core.
 	advertised     raft.LogSize
 	useReserve     bool
@@ -30,7 +35,12 @@ func (r *Replica) updateBacklog() {
 	last := r.core.LastIndex()
 	r.account.SetBacklog(r.getClientSize(r.apply.checkpointIndex, last))
 	r.account.SetUsed(credit.Committed, r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Bytes)
-	r.account.SetUsed(credit.Undurable, r.getClientSize(r.core.DurableIndex(), last).Bytes)
+	undurableBytes := r.getClientSize(r.core.DurableIndex(), last).Bytes
+	r.account.SetUsed(credit.Undurable, undurableBytes)
+	if !r.credit.isNeeded {
+		undurableBytes = 0
+	}
+	r.account.SetUsed(credit.Awaited, undurableBytes)
 }
 
 func (r *Replica) updateAccount() {
@@ -72,10 +82,32 @@ func (r *Replica) isOfCurrentTerm(index uint64) bool {
 }
 
 func (r *Replica) advertiseCredit(useReserve bool) raft.LogSize {
-	credit := r.computeFollowerCredit(useReserve)
-	r.credit.advertised, r.credit.useReserve, r.credit.lastAnswerTime = credit, useReserve, r.host.Now()
-	r.credit.isStarved = r.isShortOfCredit(credit)
-	return credit
+	available := r.computeFollowerCredit(useReserve)
+	r.credit.isStarved = r.isShortOfCredit(available)
+	available = r.account.LimitToWALRate(available, r.getPriority())
+	r.credit.isLimitedByWAL = !r.credit.isStarved && r.isShortOfCredit(available)
+	r.credit.advertised, r.credit.useReserve, r.credit.lastAnswerTime = available, useReserve, r.host.Now()
+	return available
+}
+
+func (r *Replica) getPriority() credit.Priority {
+	switch {
+	case !r.credit.isNeeded:
+		return credit.Optional
+	case r.credit.isReceiving:
+		return credit.Proposed
+	default:
+		return credit.Needed
+	}
+}
+
+// stepAppend passes a raft.MessageAppend to the core.
+func (r *Replica) stepAppend(message *raft.Message) {
+	r.credit.isNeeded = message.Flags.Has(raft.FlagUrgent) || message.Flags.Has(raft.FlagUseReserve)
+	r.credit.isReceiving = true
+	r.core.Step(r.host.Now(), message)
+	r.credit.isReceiving = false
+	r.updateBacklog()
 }
 
 // checkCredit tells the leader when a starved follower has regained credit.
@@ -84,7 +116,7 @@ func (r *Replica) checkCredit(now time.Duration) {
 		return
 	}
 	r.credit.checkTime = now + creditCheckInterval
-	credit := r.computeFollowerCredit(r.credit.useReserve)
+	credit := r.account.LimitToWALRate(r.computeFollowerCredit(r.credit.useReserve), r.getPriority())
 	if credit.IsPositive() && (!r.isShortOfCredit(credit) || !credit.Divide(2).Fits(r.credit.advertised)) {
 		r.core.ReportStatus()
 	}
@@ -92,8 +124,8 @@ func (r *Replica) checkCredit(now time.Duration) {
 
 // isAwaitingCredit is true only shortly after the leader asked. Later the leader's own probes suffice.
 func (r *Replica) isAwaitingCredit(now time.Duration) bool {
-	return r.credit.isStarved && !r.isLeader() && now < r.credit.lastAnswerTime+reserveTimeout &&
-		r.recovery.request.TargetIndex == 0
+	return (r.credit.isStarved || r.credit.isLimitedByWAL) && !r.isLeader() &&
+		now < r.credit.lastAnswerTime+reserveTimeout && r.recovery.request.TargetIndex == 0
 }
 
 func (r *Replica) scheduleCreditCheck(now time.Duration) {

@@ -24,5 +24,7 @@
 //   - full_disks.go: how a trim or a change of voters passes appends that a full disk refuses.
 //   - credit.go: how much a follower accepts.
 //   - recovery.go: snapshot requests and installation.
+//   - import.go: when a follower pulls snapshots in place of a slow apply.
+//   - slow_disks.go: whether a leader's commits wait for a degraded disk.
 //   - throttle.go: the optional limit on writers during a long transfer.
 package replica

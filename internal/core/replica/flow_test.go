@@ -240,13 +240,31 @@ func TestSlowFollowersThatTheQuorumNeedsCauseBusy(t *testing.T) {
 	limits.NodeBacklog.Bytes = 10 << 20
 	c := startCluster(t, limits, 8)
 	c.stopNode(3)
-	c.getNode(2).applyRate = 500 * recordBytes
+	transferRate := c.getNode(2).transferRate
+	c.getNode(2).applyRate, c.getNode(2).transferRate = 500*recordBytes, 0
 	writer := c.startLoad(firstLog, 8, 2000)
 	c.runFor(20 * time.Second)
 	t.Logf("counts=%v maxLatency=%v", writer.counts, writer.maxLatency)
 	require.Positive(t, writer.counts[CodeBusy])
 	require.Equal(t, writer.countFailures(), writer.counts[CodeBusy])
 	require.Zero(t, c.eventCounts[EventPaused])
+	c.getNode(2).applyRate, c.getNode(2).transferRate = unlimitedRate, transferRate
+	c.startNode(3)
+	c.requireConvergence(writer)
+}
+
+func TestNeededFollowerImportsWhatItCannotApply(t *testing.T) {
+	limits := createTestLimits()
+	limits.NodeBacklog.Bytes = 10 << 20
+	c := startCluster(t, limits, 8)
+	c.stopNode(3)
+	c.getNode(2).applyRate = 500 * recordBytes
+	writer := c.startLoad(firstLog, 8, 2000)
+	c.runFor(20 * time.Second)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+	require.Zero(t, c.eventCounts[EventPaused])
+	require.Positive(t, c.eventCounts[EventSnapshotInstalled])
+	require.True(t, c.getNode(2).pool.PeakReplicaBacklog().Fits(limits.ReplicaBacklog))
 	c.getNode(2).applyRate = unlimitedRate
 	c.startNode(3)
 	c.requireConvergence(writer)

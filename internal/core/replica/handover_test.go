@@ -106,6 +106,20 @@ func TestTransferThatOutlastsTheAdmissionWaitCausesNoBusy(t *testing.T) {
 	require.Zero(t, writer.counts[CodeBusy], "counts=%v", writer.counts)
 }
 
+// The predecessor acknowledges the first entry, and stops long before the slow follower reports its credit.
+func TestWaitForASlowFollowersFirstResponseCausesNoBusy(t *testing.T) {
+	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
+	c.getNode(3).fsyncDelay = 200 * time.Millisecond
+	writer := c.startLoad(firstLog, 1, 100)
+	c.runFor(2 * time.Second)
+	c.startTransfer(2)
+	c.runFor(20 * time.Millisecond)
+	require.True(t, c.getMember(2, firstLog).replica.Core().HasCommittedInTerm())
+	c.stopNode(1)
+	c.runFor(2 * time.Second)
+	require.Zero(t, writer.counts[CodeBusy], "counts=%v", writer.counts)
+}
+
 func TestAppendThatOutwaitsAnElectedLeadersFirstCommitGetsNoBusy(t *testing.T) {
 	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
 	c.setFsyncDelay(maxHandoverWait + 100*time.Millisecond)

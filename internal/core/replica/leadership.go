@@ -45,6 +45,8 @@ type leadershipState struct {
 	isBacklogged     bool
 	backlogTime      time.Duration
 	nextTransferTime time.Duration
+	// imports belongs to the current term.
+	imports map[ids.ReplicaID]importHistory
 }
 
 // observeLeadership turns changes of the core's role into events.
@@ -69,6 +71,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		}
 		l.leaderTerm = term
 		l.isBacklogged = false
+		l.imports = nil
 		r.membership = membershipState{}
 		r.maintenance = maintenanceState{termStartTime: now, windowStartTime: now}
 		r.recovery.throttle = writeThrottle{}
@@ -106,8 +109,17 @@ func (r *Replica) isTakingOver() bool {
 
 // isLeaderChanging reports whether a leader is handing over, or has just been elected and waits for its first commit.
 func (r *Replica) isLeaderChanging(now time.Duration) bool {
-	return r.core.Transferee() != 0 ||
+	return r.core.Transferee() != 0 || r.awaitsFirstResponse(now) ||
 		(!r.core.HasCommittedInTerm() && r.stall.findCause(now, reportedStallDuration) == "")
+}
+
+// awaitsFirstResponse reports whether a new leader does not know the credit of a follower yet. One with slow fsyncs
+// answers long after the first commit, which may have used a predecessor that has stopped since.
+func (r *Replica) awaitsFirstResponse(now time.Duration) bool {
+	return now < r.maintenance.termStartTime+reportedStallDuration &&
+		slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool {
+			return f.Reachable && f.State == raft.FollowerReplicating && f.Match == 0
+		})
 }
 
 func (r *Replica) isBacklogged() bool {
@@ -120,6 +132,8 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 	if now >= l.speedCheckTime {
 		l.speedCheckTime = now + speedCheckInterval
 		r.updateThrottle(now)
+		r.observeSlowDisks()
+		r.countImports()
 		if !l.isBacklogged {
 			l.backlogTime = now
 		}
@@ -145,7 +159,8 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 	case local.IsDiskFull:
 		isEligible = r.isHealthy
 	case local.State == health.Degraded || r.isWALBacklogged(local.FsyncDelay):
-		if local.Cause != health.CauseNetwork && r.isDiskNeeded() {
+		// As a follower, a replica with slow apply can import.
+		if local.Cause != health.CauseNetwork && local.Cause != health.CauseApply && r.isDiskNeeded() {
 			return
 		}
 		isEligible = r.canReplaceDegraded
@@ -203,6 +218,10 @@ func (r *Replica) isTransferSlow() bool {
 
 func (r *Replica) hasFasterDisk(follower *raft.FollowerStatus) bool {
 	localDelay := max(r.getFsyncDelay(r.id.Node()), r.getLocalHealth().ApplyDelay)
+	// As in isTransferSlow, a short fsync of a degraded disk proves nothing. It counts once appends would miss anyway.
+	if r.getDegradedDelay(follower.ID) > 0 && localDelay < 2*maxHandoverWait {
+		return false
+	}
 	return healthierRatio*r.getFsyncDelay(follower.ID.Node()) <= localDelay
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -13,6 +14,8 @@ type recoveryState struct {
 	// request and leader are the parameters of the transfer that the host runs, if TargetIndex is not zero.
 	request raft.SnapshotRequest
 	leader  ids.ReplicaID
+	// imported replaces request while the replica keeps replicating; see planImport. At most one of them is set.
+	imported raft.SnapshotRequest
 	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
 	isPaused bool
 	// rateHint is the health hint that carries the rate of a long transfer, or zero. It lasts as long as isPaused:
@@ -41,12 +44,19 @@ func (r *Replica) updateRecovery() {
 		state.isPaused = true
 		r.host.Notify(EventPaused)
 	}
-	if state.isInstalling || (request == state.request && (leader == state.leader || request.TargetIndex == 0)) {
+	var imported raft.SnapshotRequest
+	if request.TargetIndex == 0 {
+		imported = r.planImport()
+	}
+	transfer := cmp.Or(request, imported)
+	isUnchanged := request == state.request && imported == state.imported
+	if state.isInstalling || (isUnchanged && (leader == state.leader || transfer.TargetIndex == 0)) {
 		return
 	}
 	state.request = request
+	state.imported = imported
 	state.leader = leader
-	if request.TargetIndex == 0 {
+	if transfer.TargetIndex == 0 {
 		state.importedByte = 0
 		r.host.CancelRecovery()
 		return
@@ -57,7 +67,8 @@ func (r *Replica) updateRecovery() {
 		sources = append(sources, leader)
 	}
 	r.host.StartRecovery(SnapshotRequest{
-		TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent, AllowsTail: r.allowsTail(),
+		TargetIndex: transfer.TargetIndex, Leader: leader, Sources: sources, Urgent: transfer.Urgent,
+		AllowsTail: request.TargetIndex > 0 && r.allowsTail(),
 	})
 }
 
@@ -65,6 +76,7 @@ func (r *Replica) updateRecovery() {
 func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequencer.KeySuffix) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
 	r.recovery.request = raft.SnapshotRequest{}
+	r.recovery.imported = raft.SnapshotRequest{}
 	r.recovery.importedByte = 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() ||
 		r.core.IsForeignTerm(checkpoint.Term) || (checkpoint.Tail != nil && !r.canInstallTail(&checkpoint)) {

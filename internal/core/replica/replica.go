@@ -219,11 +219,12 @@ func (r *Replica) Tick() { r.core.Tick(r.host.Now()) }
 
 // Step handles a message from a peer. It keeps the payloads, but not message or message.Entries.
 func (r *Replica) Step(message *raft.Message) {
+	if message.Type == raft.MessageAppend {
+		r.stepAppend(message)
+		return
+	}
 	r.core.Step(r.host.Now(), message)
-	switch message.Type {
-	case raft.MessageAppend:
-		r.updateBacklog()
-	case raft.MessageTimeoutNow:
+	if message.Type == raft.MessageTimeoutNow {
 		r.leadership.transferTerm = message.Term + 1
 	}
 }

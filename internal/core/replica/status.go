@@ -116,7 +116,7 @@ type FollowerStatus struct {
 	HasHistory bool
 	// LagBytes is estimated from the leader's commit index and the follower's applied index.
 	LagBytes uint64
-	// PauseCount counts the follower's pauses as a voter in this term.
+	// PauseCount counts the follower's pauses as a voter in this term, and the imports that have replaced pauses.
 	PauseCount uint32
 	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
 	// not account for it; see EstimateImportedBytes.
@@ -205,7 +205,8 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		status.Followers = append(status.Followers, FollowerStatus{
 			ID: follower.ID, State: flowStates[follower.State],
 			Suspected: !follower.Reachable, MatchIndex: follower.Match, HasHistory: follower.HasHistory,
-			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
+			LagBytes: lagBytes, ImportedByte: follower.ImportedByte,
+			PauseCount:    follower.PauseCount + r.leadership.imports[follower.ID].count,
 			IsNodeHealthy: report.State == health.Healthy, IsDiskFull: report.IsDiskFull, FsyncDelay: report.FsyncDelay,
 		})
 	}

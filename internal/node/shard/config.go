@@ -72,6 +72,7 @@ type Engine interface {
 	RequestCheckpoint(log ids.LogID)
 	RequestPriorityCheckpoint(log ids.LogID)
 	FinishInstall(log ids.LogID, isAccepted bool)
+	SetUrgent(id ids.LogID, isUrgent bool)
 	Status(log ids.LogID) (engine.Status, error)
 }
 

@@ -126,6 +126,7 @@ func (h *HostedReplica) RequestCheckpoint(hasPriority bool) {
 }
 
 func (h *HostedReplica) FinishInstall(accepted bool) {
+	h.shard.set.services.Engine.SetUrgent(h.log, false)
 	h.shard.set.services.Engine.FinishInstall(h.log, accepted)
 }
 
@@ -202,7 +203,11 @@ func (h *HostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
 			request.Sources = append(request.Sources, other.Node())
 		}
 	}
+	h.shard.set.services.Engine.SetUrgent(h.log, recovery.Urgent)
 	h.shard.set.services.Snapshots.StartRecovery(request)
 }
 
-func (h *HostedReplica) CancelRecovery() { h.shard.set.services.Snapshots.CancelRecovery(h.log) }
+func (h *HostedReplica) CancelRecovery() {
+	h.shard.set.services.Engine.SetUrgent(h.log, false)
+	h.shard.set.services.Snapshots.CancelRecovery(h.log)
+}

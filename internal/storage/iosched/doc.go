@@ -19,6 +19,9 @@
 // One controller (window.go) sets the window from the latency of group commits against its baseline. The window has a
 // minimum, so every request starts eventually. Requests of class WAL never wait.
 //
+// On a saturated disk (saturation.go), Apply gets only its minimum share. Scheduler.SetYield lowers that share while the
+// node can hold what apply has not written, and can make the other classes yield too.
+//
 // A request of SubmitRead also starts, one at a time, beside a sync that takes many times as long as such reads do.
 //
 // # Nesting

@@ -57,6 +57,10 @@ type Scheduler struct {
 	// readDuration is that of the last request of SubmitRead. hasReadBesideSync is true while one is in stateBesideSync.
 	readDuration      time.Duration
 	hasReadBesideSync bool
+	// commitBytes is the size of the running or last group commit.
+	commitBytes int64
+	transfer    transferMeter
+	yield       Yield
 	// applyBacklog and pressure are within [0, 1].
 	applyBacklog, pressure float64
 }
@@ -147,6 +151,7 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.commitStartTime = s.advanceClock()
+	s.commitBytes = sizeBytes
 	s.interval.committedBytes += sizeBytes
 	s.classes[WAL].RequestCount++
 	s.classes[WAL].SizeBytes += sizeBytes
@@ -154,7 +159,7 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 		// The limit bounds the burst of a class that was idle.
 		share := policies[class].minShare * s.computeBacklogFactor(class)
 		if s.classes[class].creditBytes < min(share*requestsPerWindow*minRequestBytes, maxSavedBytes) {
-			s.classes[class].creditBytes += share * float64(sizeBytes)
+			s.classes[class].creditBytes += policies[class].minShare * s.computeShareFactor(class) * float64(sizeBytes)
 		}
 	}
 	s.dispatchRequests()
@@ -172,6 +177,7 @@ func (s *Scheduler) endCommit() {
 	s.commitEndTime = s.advanceClock()
 	seconds := s.commitEndTime.Sub(s.commitStartTime).Seconds()
 	s.syncLatency = s.computeSyncLatency(s.commitEndTime)
+	s.transfer.recordCommit(s.now, s.commitBytes, s.now.Sub(s.commitStartTime)-s.syncLatency)
 	s.commitStartTime, s.syncStartTime = time.Time{}, time.Time{}
 	s.interval.commitSeconds += seconds
 	s.interval.squaredCommitSeconds += seconds * seconds
@@ -252,7 +258,7 @@ func (s *Scheduler) advanceClock() time.Time {
 	s.interval.inFlightByteSeconds += float64(s.inFlightBytes) * now.Sub(s.now).Seconds()
 	for class := range ClassCount {
 		state := &s.classes[class]
-		earnedBytes := policies[class].minRate * now.Sub(s.now).Seconds()
+		earnedBytes := policies[class].minRate * s.computeShareFactor(class) * now.Sub(s.now).Seconds()
 		state.creditBytes = max(state.creditBytes, min(state.creditBytes+earnedBytes, minRequestBytes))
 	}
 	s.now = now
@@ -330,7 +336,7 @@ func (s *Scheduler) selectClass() (selected Class, isFound bool) {
 	for class := range ClassCount {
 		state := &s.classes[class]
 		isExempt := state.inFlightBytes == 0 && (class == Apply || isBlocked)
-		if len(state.queue) == 0 || (isFull && !isExempt) {
+		if len(state.queue) == 0 || (isFull && !isExempt) || s.isYielding(class) {
 			continue
 		}
 		if !isFound || state.virtualTime < s.classes[selected].virtualTime {
@@ -359,6 +365,9 @@ func (s *Scheduler) grantRequest(state *classState, position int, grantedState r
 	request := state.queue[position]
 	state.queue = slices.Delete(state.queue, position, position+1)
 	s.interval.startedBytes[request.class] += request.sizeBytes
+	if request.class == Snapshot {
+		s.transfer.snapshotBytes += float64(request.sizeBytes)
+	}
 	state.RequestCount++
 	state.SizeBytes += request.sizeBytes
 	state.QueueTime += s.now.Sub(request.submitTime)

@@ -18,6 +18,16 @@ func (s *Store) Flush() error {
 	return s.flushUpTo(limit)
 }
 
+// SetUrgent makes the store's writes and syncs start without a wait for the disk scheduler, or ends that.
+func (s *Store) SetUrgent(isUrgent bool) { s.writebackState.isUrgent.Store(isUrgent) }
+
+func (s *Store) getWriteClass() iosched.Class {
+	if s.writebackState.isUrgent.Load() {
+		return iosched.WAL
+	}
+	return iosched.Apply
+}
+
 // flushUpTo requires flushMutex.
 func (s *Store) flushUpTo(limit Position) error {
 	for {
@@ -61,6 +71,7 @@ func (s *Store) writeRequest(pending *segment) error {
 	if !s.directory.writeback.isBehind(s) {
 		high = min(high, low+minRequestBytes)
 	}
+	high = low + s.directory.options.Scheduler.LimitWriteBytes(high-low)
 	staging := s.directory.staging.acquire(vfs.AlignUp(high - low))
 	defer s.directory.staging.release(staging)
 	if err := pending.loadLastBlock(staging[0][:buffer.start-low], low); err != nil {
@@ -68,7 +79,7 @@ func (s *Store) writeRequest(pending *segment) error {
 	}
 	high = buffer.fillBlocks(staging)
 	last := staging[len(staging)-1]
-	err := s.directory.runScheduled(iosched.Apply, int(vfs.AlignUp(high)-low), func() error {
+	err := s.directory.runScheduled(s.getWriteClass(), int(vfs.AlignUp(high)-low), func() error {
 		lastBlock := last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]
 		return pending.appendBlocks(staging, buffer.start, high, lastBlock, high == buffer.end)
 	})

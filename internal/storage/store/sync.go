@@ -73,6 +73,7 @@ func (b *SyncBatch) Add(s *Store) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	b.class = min(b.class, s.getWriteClass())
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, current := range slices.AppendSeq(slices.Clip(s.segments), maps.Values(s.retired.pinned)) {

@@ -24,6 +24,8 @@ const (
 	// maxFlushers bounds the writes that wait for the disk scheduler or the disk. They must be able to outweigh the
 	// WAL's group commits, which grow with their latency.
 	maxFlushers = 64
+	// yieldingFlusherCount is enough while apply yields the disk. A checkpoint or an import then waits behind each.
+	yieldingFlusherCount = 2
 	// victimDivisor is the inverse of the share of the stores that one ranking selects.
 	victimDivisor = 16
 	// flushRetryInterval is the wait after a failed write.
@@ -60,6 +62,8 @@ type writeback struct {
 type writebackState struct {
 	// sizeBytes may be read without the mutex.
 	sizeBytes atomic.Int64
+	// isUrgent is the argument of SetUrgent. It needs no mutex either.
+	isUrgent atomic.Bool
 	// bufferedIndex is the index in writeback.buffered, and flushTime when pages were first added or last freed.
 	bufferedIndex           int
 	flushTime               time.Time
@@ -134,6 +138,9 @@ func (w *writeback) schedule(s *Store) {
 func (w *writeback) needsFlusher(isStoreBehind bool) bool {
 	if w.flusherCount == maxFlushers || w.err != nil {
 		return false
+	}
+	if w.flusherCount >= yieldingFlusherCount && w.scheduler.IsApplyYielding() {
+		return float64(w.flusherCount) <= w.computeBacklog()*maxFlushers
 	}
 	return isStoreBehind || float64(w.flusherCount) <= w.computeBacklog()*maxFlushers || w.scheduler.IsDiskSlow()
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/loadgen"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -37,7 +36,5 @@ func TestRefusalsOfOnePublisherEndAfterAnOverload(t *testing.T) {
 			}
 		})
 	}
-	knownbug.ExpectFailure(t, "thaw-busy", func(t require.TestingT) {
-		require.Zero(t, missCount, "appends that missed over 2 s after the overload")
-	})
+	require.Zero(t, missCount, "appends that missed over 2 s after the overload")
 }

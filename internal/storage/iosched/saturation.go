@@ -1,0 +1,124 @@
+package iosched
+
+import "time"
+
+const (
+	// saturationDelay is the transfer time of a group commit from which the disk lacks bandwidth for all classes.
+	saturationDelay = 50 * time.Millisecond
+	// minShareFactor is the part of its minimum share that a class keeps while it yields.
+	minShareFactor = 0.1
+	// transferTimeConstant is that of the decay in transferMeter.
+	transferTimeConstant = 500 * time.Millisecond
+)
+
+// transferMeter measures the transfer time of group commits: their duration without the sync latency. It is the part
+// that grows with their size, and with the I/O of the other classes.
+type transferMeter struct {
+	// endTime is that of the last group commit.
+	endTime time.Time
+	// sizeBytes and seconds are exponentially decaying sums over the group commits.
+	sizeBytes, seconds float64
+	// snapshotBytes is such a sum over the requests of class Snapshot.
+	snapshotBytes float64
+	// duration is an exponentially decaying maximum.
+	duration time.Duration
+}
+
+func (m *transferMeter) computeRetention(now time.Time) float64 {
+	return 1 - computeGain(now.Sub(m.endTime), transferTimeConstant)
+}
+
+func (m *transferMeter) recordCommit(now time.Time, sizeBytes int64, duration time.Duration) {
+	retention := m.computeRetention(now)
+	m.sizeBytes = retention*m.sizeBytes + float64(sizeBytes)
+	m.seconds = retention*m.seconds + duration.Seconds()
+	m.snapshotBytes *= retention
+	m.duration = max(time.Duration(retention*float64(m.duration)), duration)
+	m.endTime = now
+}
+
+// computeRate returns 0 before the first group commit that has a transfer time.
+func (m *transferMeter) computeRate() float64 {
+	if m.seconds == 0 {
+		return 0
+	}
+	return m.sizeBytes/m.seconds + m.snapshotBytes/transferTimeConstant.Seconds()
+}
+
+// Yield says which minimum shares a saturated disk lowers in favour of the WAL. The zero value lowers none.
+type Yield struct {
+	// ApplySlack is the degree, from 0 to 1, to which that of Apply is lowered.
+	ApplySlack float64
+	// IncludesOthers lowers those of the remaining classes, and keeps them out of the window.
+	IncludesOthers bool
+}
+
+// SetYield replaces the Yield.
+func (s *Scheduler) SetYield(yield Yield) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.yield = yield
+}
+
+// IsSaturated reports whether group commits take long for lack of bandwidth.
+func (s *Scheduler) IsSaturated() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceClock()
+	return s.computeTransferTime() > saturationDelay
+}
+
+// IsApplyYielding reports whether the requests of Apply wait for the WAL. More of them would only lengthen that wait.
+func (s *Scheduler) IsApplyYielding() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.yield != Yield{} && s.isYielding(Apply)
+}
+
+// WALRate returns the bytes per second that group commits have recently achieved apart from their sync latency, plus
+// those of snapshots, which can yield. It is 0 if it is unknown.
+func (s *Scheduler) WALRate() float64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.transfer.computeRate()
+}
+
+// LimitWriteBytes lowers sizeBytes, the size of a write of Apply, to about what a group commit earns while Apply yields.
+func (s *Scheduler) LimitWriteBytes(sizeBytes uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isYielding(Apply) {
+		return sizeBytes
+	}
+	earnedBytes := policies[Apply].minShare * s.computeShareFactor(Apply) * float64(s.commitBytes)
+	return min(sizeBytes, (uint64(earnedBytes)/minRequestBytes+1)*minRequestBytes)
+}
+
+// computeTransferTime returns transferMeter.duration, which decays while no group commit runs.
+func (s *Scheduler) computeTransferTime() time.Duration {
+	if s.transfer.duration <= saturationDelay || !s.commitStartTime.IsZero() {
+		return s.transfer.duration
+	}
+	return time.Duration(s.transfer.computeRetention(s.now) * float64(s.transfer.duration))
+}
+
+// isYielding reports whether class gets only its minimum share. That of Apply covers all that the WAL writes, and anything
+// beyond it would delay commits only to empty buffers sooner. It does not cover the writes and syncs of snapshots.
+func (s *Scheduler) isYielding(class Class) bool {
+	mayYield := s.yield.IncludesOthers || (class == Apply && s.transfer.sizeBytes > s.transfer.snapshotBytes)
+	return mayYield && s.computeTransferTime() > saturationDelay
+}
+
+// computeShareFactor returns the factor for the minimum share and the minimum rate of class. With constant shares, each
+// group commit on a saturated disk earns the I/O that makes the next one longer.
+func (s *Scheduler) computeShareFactor(class Class) float64 {
+	factor := 1.0
+	if s.isYielding(class) {
+		ratio := float64(saturationDelay) / float64(s.computeTransferTime())
+		factor = max(ratio*ratio, minShareFactor)
+	}
+	if class == Apply {
+		return (1 - s.yield.ApplySlack*(1-factor)) * s.computeBacklogFactor(class)
+	}
+	return factor
+}

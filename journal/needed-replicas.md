@@ -1,0 +1,80 @@
+# A slow disk or a slow apply that quorums need
+
+## Problem
+
+Six nodes in three zones took 4,000 appends/s of 1 KiB on 200 logs with Zipf 0.8, so each disk needed 4.3 MB/s. One had 3 MB/s from
+second 3 on, and another node died at second 25. The 50 logs that then needed the slow disk stopped for the whole fault.
+
+A trace in virtual time showed why. Each byte of the WAL earned apply 1.25, so each group commit earned the I/O that made the next one longer.
+By second 18 a group commit took over 3 s. Credit allowed 64 MiB to wait for the WAL, which was 45 s of that disk, in the order of arrival.
+
+Figures are from virtual time and one run each, unless a row says otherwise.
+
+## The disk
+
+Putting needed replicas first is not enough. At the second fault they would be 7 to 14 MB behind, which takes seconds to write. The WAL alone
+needs 2.5 MB/s, and fits. So the disk writes the WAL first, and apply waits in memory for as long as it can.
+
+| Design | Missed of 220,000 with the kill | Longest wait |
+|---|---|---|
+| Before | 36,615, 99% of them timeouts | 30 s |
+| 1. Shares that fall with the commit's duration, and credit for 0.4 or 0.7 s of the WAL's rate | 26,895 | 31 s |
+| 2. Also no window for apply, fewer flushers, and checkpoints 12 times as far apart | 0, but 12,318 with a lost zone | 1.6 s; 30 s |
+| 3. Also shares that fall with the square, and unscheduled writes for an urgent snapshot | 0; with a lost zone none until second 44 | 1.2 s |
+| 4. Also slack from half to three quarters of a backlog limit, instead of a quarter to half | With a lost zone none until second 82 | |
+
+What failed:
+
+- **Starving apply in the scheduler alone (1).** Its queue then held 64 flushers and 8 checkpoint batches, and an urgent snapshot waited behind all of them.
+  Deferred work must not be queued. The window also reopened in each short pause of the WAL.
+- **The snapshot of a log without a quorum was unscheduled only in name (2).** Its chunks went through the store's buffer as class `apply`. The busiest log gained 0.17 MB/s.
+- **Other classes that yield whenever commits are slow.** A checkpoint record behind a snapshot's chunk looks like saturation. A throttled recovery took 62 s
+  instead of 28. They now yield only to a long queue of entries, and apply keeps the window while snapshots write more than the WAL.
+- **The old rule for a pause.** Credit now returns with each group commit, so a follower that had just resumed was paused within one round trip. One that is still writing is not.
+- **Advertising the whole free queue to every needed log.** All leaders used it at once, and up to 170 of 1,475 misses were timeouts. Each now gets its present part
+  of the needed replicas' bytes: none in 20 runs. A part of all bytes starved them beside the optional ones, in 19 of 20 runs.
+- **Large writes limited to 100 ms of the disk.** One busy log then got less than its share: 119 appends/s instead of 145. The limit is what a commit earns.
+
+The leader marks a needed follower with `FlagUrgent`, which v0.3.0 reads only beside a recovery index, so the wire format is unchanged. A follower cannot
+tell by itself that the other one is paused. The limit is mostly in entries, so that an append of 1 MB still fits on any disk.
+
+Only a degraded node limits credit by time. Among equal disks that would commit each log on two of them and pause the third.
+
+## Admission beside a needed disk
+
+[Counting a degraded disk's whole delay as base delay](bug-transfers-1-queue-as-latency.md) had let a queue raise its own limit. That disk now bounds its queue
+itself, also for the logs that it leads, so the rule is safe. Leaders report the delay only while their quorum needs that disk. That fixed the test of
+journal-23, and the 392 misses of a kill at the same moment as the slowdown. That test then still failed in 3 of 40 runs: the leader with slow fsyncs handed over whenever the other
+degraded disk had one short fsync. Without that hand-over it passed 240 of 240.
+
+With fsyncs of 200 ms, a rolling restart missed 316 to 558 appends for another reason. The stopping leader acknowledged its successor's first entry and exited. The
+slow follower had not yet reported any credit, so appends got `busy`, and clients shrank their windows to one. That wait now counts as part of the hand-over, and none miss.
+
+## Cold start
+
+Three earlier fixes [lowered the initial limit](bug-flakes-4-cold-start.md), and refused feasible load. This one admits the same and commits it faster: on any saturated disk, apply
+may fall behind by a quarter of a backlog limit.
+
+| Disks of 3 MB/s at three times their rate; the test needs 1,186/s | Goodput in seconds 3 to 23 | In the second half of 100 s | Longest wait |
+|---|---|---|---|
+| Before | 1,180 to 1,274 | 1,226 | Up to the deadline |
+| After | 1,475 to 1,510 in 9 runs | 1,272 | 0.9 to 1.3 s in 15 runs |
+
+Most of the first column's gain is deferred work, and only the second is sustained. Deferring without that bound, to half of the write buffer, made verdicts flap: 24,307 timeouts in 200 s.
+
+## Refusals that outlast an overload
+
+A publisher pauses for 50 ms after a refusal, and the queue was 40 ms. The node idled, so its commit rate never showed the capacity.
+
+| Rule | Result |
+|---|---|
+| Multiply the limit while the mean of the held bytes is below half of it | Fixed the case. But that mean trails, so limits ran from 0.3 to 1.7 MB, and 3 of 18 cold starts had 983 to 1,908 timeouts |
+| **Each idle millisecond adds ten to the allowed queue, up to 200 ms** | Fixed it in 8 of 8 runs, also on disks that the load keeps 75% busy. No timeout in 15 cold starts |
+
+The disks that [undid the earlier fix](bug-thaw-sustained-busy.md) alternate between 5 MiB/s and no limit. They had 556 to 1,585 timeouts in 5 runs before, and none in 5 with this rule and the deferral.
+
+## Slow apply: importing against pausing
+
+A follower on a node that is degraded by its apply requests a snapshot by itself, and installs it without dropping the later entries. That needed no change to Raft or to the transfer.
+Without the verdict, three equally slow nodes would pull from each other. The leader counts imports as pauses for the controller, which otherwise would never replace such a replica.
+A leader with slow apply now hands over even while the quorum needs its disk, because only a follower can import. Without that, 3 of 20 runs missed over 800 appends.
