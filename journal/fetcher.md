@@ -34,11 +34,9 @@ does not preempt a worse one, whose turn ends with its piece. Time slices were l
 | One log, no limits | 749 MB/s, half from each source. With `--memory-limit 256MiB` the receiver's peak RSS was 171 MiB |
 | Two sources of 100 MB/s | 189 MB/s |
 | Sources of 5 and 100 MB/s | 97 MB/s. The slow one sent 7 MB |
-| The source freezes | No bytes for 0.67 s, then the other one continues |
+| One of two sources of 100 MB/s freezes after a third | 113 MB/s overall. The longest time without bytes was 0.2 s, and 0.67 s in an earlier run in which it was the only source in use |
 | The receiver is killed after a third | 42 MB are sent twice |
-| 300 logs, beside 1,000 appends/s | 236 MB/s, no miss, p99 33 ms |
-
-The last three ran before the leader's cost was removed (below).
+| 300 logs, beside 1,000 appends/s | 347 MB/s, no miss, p99 13 ms. An earlier run had 236 MB/s and 33 ms |
 
 ## Wrong guesses
 

@@ -57,7 +57,7 @@ func newHistory(log ids.LogID, seed byte, entryCount, valueBytes int) *history {
 			continue
 		}
 		r := record.Record{
-			Key: fmt.Appendf(nil, "key-%d", len(h.entries)%testKeyCount), Value: make([]byte, valueBytes),
+			Key: fmt.Appendf(nil, "key-%d", len(h.entries)%testKeyCount), Value: make([]byte, valueBytes+len(h.entries)%3*200),
 			HasProducerTime: true, ProducerTime: int64(random.Uint64()%100) + int64(len(h.entries)),
 		}
 		_, _ = random.Read(r.Value) // ChaCha8.Read never fails.

@@ -63,8 +63,16 @@ func TestQueriesSpanTheRangesOfThreeNodes(t *testing.T) {
 			require.Equal(t, matches, resolve(lookup).Records)
 			lookup.MaxRecords = 3
 			require.Equal(t, matches[:min(3, len(matches))], resolve(lookup).Records)
-			lookup.MaxBytes = stored.EncodedSize() * 5 / 2
-			require.Equal(t, matches[:min(2, len(matches))], resolve(lookup).Records)
+			// A match that does not fit ends the result, although a smaller one in an earlier range would fit.
+			lookup.MaxRecords, lookup.MaxBytes = 100, 700
+			fittingCount := 0
+			for sizeBytes := 0; fittingCount < len(matches); fittingCount++ {
+				sizeBytes += matches[fittingCount].EncodedSize()
+				if sizeBytes > lookup.MaxBytes {
+					break
+				}
+			}
+			require.Equal(t, matches[:fittingCount], resolve(lookup).Records)
 
 			// Every record has expired, and a live key holds the later ones.
 			trim := sequencer.TrimSearchFields{Retention: sequencer.Retention{MaxAge: 1}, MaxOffset: stored.Offset, LogTime: time.Hour}
