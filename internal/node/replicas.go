@@ -110,7 +110,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	}
 	delete(n.recovered, spec.Log)
 	hosted = n.RegisterReplica(spec.Log, spec.Replica, spec.OtherReplicas, spec.RecoveryPoints)
-	config.KeyFiles = n.keyFiles.OpenLog(spec.Log, spec.Replica, hosted.Post)
+	config.KeyFiles = n.keyFiles.OpenLog(spec.Log, spec.Replica, hosted)
 	if n.archives.Contains(archive.FormatID(spec.Log, spec.Replica)) {
 		finish(errArchived)
 		return

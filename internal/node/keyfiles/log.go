@@ -22,7 +22,7 @@ type Log struct {
 	manager *Manager
 	log     ids.LogID
 	id      ids.ReplicaID
-	post    func(input func(*replica.Replica))
+	host    Host
 	jobs    sync.WaitGroup
 	// set is nil until the replica has named a nonce, and the directory has been listed. openMutex serialises that.
 	set       atomic.Pointer[keyindex.Set]
@@ -134,7 +134,7 @@ func (l *Log) openSet(ctx context.Context, nonce uint64) (*keyindex.Set, error) 
 
 // reportChange follows whatever may have changed the coverage.
 func (l *Log) reportChange() {
-	l.post((*replica.Replica).OnKeyFilesChanged)
+	l.host.Post((*replica.Replica).OnKeyFilesChanged)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.state.IsDeferred && len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {

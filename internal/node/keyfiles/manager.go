@@ -42,6 +42,12 @@ const (
 // Fetch streams the answer of one peer to request, which Manager.OpenRequest gives there.
 type Fetch = func(request []byte, handle func(data []byte) error) error
 
+// Host runs inputs on a replica, as shard.HostedReplica does.
+type Host interface {
+	Post(input func(*replica.Replica))
+	PostAndWake(input func(*replica.Replica))
+}
+
 // Config configures a Manager.
 type Config struct {
 	FS        vfs.FS
@@ -118,9 +124,9 @@ func (m *Manager) createRoot() (err error) {
 	return err
 }
 
-// OpenLog registers the given replica of log, which must have no other. post runs an input on that replica. It does no I/O.
-func (m *Manager) OpenLog(log ids.LogID, id ids.ReplicaID, post func(input func(*replica.Replica))) *Log {
-	l := &Log{manager: m, log: log, id: id, post: post}
+// OpenLog registers the given replica of log, which must have no other. It does no I/O.
+func (m *Manager) OpenLog(log ids.LogID, id ids.ReplicaID, host Host) *Log {
+	l := &Log{manager: m, log: log, id: id, host: host}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.logs[log] = l

@@ -58,7 +58,7 @@ func (l *Log) Search(start, end uint64, hashes []sequencer.KeyHash) {
 		ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 		defer cancel()
 		results := l.searchReplicas(ctx, keyindex.Range{Start: start, End: end}, hashes)
-		l.post(func(r *replica.Replica) { r.OnKeysSearched(results) })
+		l.host.PostAndWake(func(r *replica.Replica) { r.OnKeysSearched(results) })
 	})
 }
 

@@ -66,6 +66,12 @@ func (h *HostedReplica) Post(input func(r *replica.Replica)) {
 	h.shard.set.loop.requestDeferredIteration()
 }
 
+// PostAndWake is Post for an input that an append waits for.
+func (h *HostedReplica) PostAndWake(input func(r *replica.Replica)) {
+	h.Post(input)
+	h.shard.set.loop.wake()
+}
+
 func (h *HostedReplica) Now() time.Duration { return h.shard.now }
 
 func (h *HostedReplica) WallClock() int64 { return h.shard.wallClock }
