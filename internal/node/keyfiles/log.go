@@ -55,7 +55,10 @@ func (l *Log) Update(state replica.KeyFileState, file *replica.KeyFile) {
 	defer l.mutex.Unlock()
 	former := l.state
 	l.state = state
-	if former.IsLeader && !state.IsLeader {
+	if filterPolicy == "all" && former.Nonce == 0 {
+		l.requestJob(&l.filters.loadJob, "load filters", l.manager.loadSlots, l.loadFilters)
+	}
+	if former.IsLeader && !state.IsLeader && filterPolicy != "all" {
 		l.releaseFilters()
 	}
 	if file != nil {
