@@ -55,10 +55,7 @@ func (l *Log) Update(state replica.KeyFileState, file *replica.KeyFile) {
 	defer l.mutex.Unlock()
 	former := l.state
 	l.state = state
-	if filterPolicy == "all" && former.Nonce == 0 {
-		l.requestJob(&l.filters.loadJob, "load filters", l.manager.loadSlots, l.loadFilters)
-	}
-	if former.IsLeader && !state.IsLeader && filterPolicy != "all" {
+	if former.IsLeader && !state.IsLeader {
 		l.releaseFilters()
 	}
 	if file != nil {

@@ -5,7 +5,6 @@ package keyfiles
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
@@ -23,9 +22,6 @@ const (
 	// filterCheckInterval spaces the loads of a log's filters, and the evictions of those that were not used in between.
 	filterCheckInterval = 10 * time.Second
 )
-
-// filterPolicy is "all", "none", or empty for the leaders only. It exists for a comparison.
-var filterPolicy = os.Getenv("WEIR_KEY_FILTERS")
 
 type filterState struct {
 	loadJob job
@@ -140,7 +136,7 @@ func (l *Log) loadFilters(ctx context.Context, _ int) error {
 		return err
 	}
 	l.mutex.Lock()
-	if filterPolicy == "all" || (l.state.IsLeader && filterPolicy != "none") {
+	if l.state.IsLeader {
 		set.SetResidency(keyindex.FiltersResident)
 	}
 	l.mutex.Unlock()
