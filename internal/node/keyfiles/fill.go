@@ -31,7 +31,7 @@ func (l *Log) fillMissingRanges(ctx context.Context, failureCount int) error {
 		return nil
 	}
 	defer l.reportChange()
-	err := l.manager.config.CallPeers(ctx, l.log, iosched.Snapshot, func(fetch Fetch) error { return l.importFiles(ctx, fetch) })
+	err := l.fetchMissingRanges(ctx)
 	if failureCount > 0 {
 		for _, missing := range l.findMissingRanges() {
 			err = errors.Join(err, l.rebuildRange(ctx, missing, false))
@@ -42,6 +42,10 @@ func (l *Log) fillMissingRanges(ctx context.Context, failureCount int) error {
 	}
 	// The files of a former replica are no longer of use.
 	return l.manager.removeStoredReplicas(l.log, l.id)
+}
+
+func (l *Log) fetchMissingRanges(ctx context.Context) error {
+	return l.manager.config.CallPeers(ctx, l.log, iosched.Snapshot, func(fetch Fetch) error { return l.importFiles(ctx, fetch) })
 }
 
 // importFiles copies the files of one peer that have a missing offset. It fails unless they have all.

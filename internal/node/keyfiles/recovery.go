@@ -17,7 +17,7 @@ import (
 var ErrRecordsPending = errors.New("the records of the keys are not applied yet")
 
 // AcceptLoss makes the files of l the only ones of a log that continues from endOffset with state. It removes the keys from endOffset
-// on, which only a lost history has. It rebuilds the missing and damaged ranges from the records, and forgets their other keys.
+// on, which only a lost history has. It gets the missing and damaged ranges from a peer or the records, and forgets their other keys.
 func (l *Log) AcceptLoss(ctx context.Context, state replica.KeyFileState, endOffset uint64) error {
 	if state.Nonce == 0 {
 		// The files are of entries that the replica has lost, or has yet to sequence and will then write again.
@@ -31,6 +31,10 @@ func (l *Log) AcceptLoss(ctx context.Context, state replica.KeyFileState, endOff
 	defer l.fillMutex.Unlock()
 	defer l.reportChange()
 	_, _ = l.Verify(ctx, iosched.Snapshot) // A damaged file becomes a missing range.
+	// A replica on loan has fetched nothing, and another holder may be reachable. The records are the next choice.
+	if len(l.findMissingRanges()) > 0 {
+		_ = l.fetchMissingRanges(ctx)
+	}
 	if err := set.RemoveKeysFrom(ctx, iosched.Snapshot, endOffset); err != nil {
 		return err
 	}

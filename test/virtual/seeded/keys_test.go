@@ -42,7 +42,7 @@ func (s *scenario) listKeyFaults(log *logState) []func() {
 	return []func(){
 		s.crashNode, s.crashAllNodes, s.schedulePowerLoss, s.restartNode, s.freezeAnyNode, s.slowDisk, s.partitionNodes, s.healFaults,
 		s.transferLeader, s.changeReplicaCount, s.damageHolder, s.rollBackDisk, s.forceRecovery, s.forceRecovery, replaceLeaderDisk,
-		func() { s.moveReplicaOfLog(log) }, func() { s.damageKeyFiles(log) }, func() { s.damageKeyFiles(log) },
+		s.lendReplica, s.lendReplica, func() { s.moveReplicaOfLog(log) }, func() { s.damageKeyFiles(log) }, func() { s.damageKeyFiles(log) },
 	}
 }
 
