@@ -154,7 +154,8 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	l.mutex.Unlock()
 	for _, file := range queue {
 		if start := max(file.Start, floor); set.GetCoveredEnd(start) < file.End {
-			if err := l.writeFile(ctx, iosched.Apply, set, keyindex.Range{Start: file.Start, End: file.End}, file.Keys); err != nil {
+			// The log stops unless this keeps up. In iosched.Apply, the keys of small records would take the share of the segments.
+			if err := l.writeFile(ctx, iosched.WAL, set, keyindex.Range{Start: file.Start, End: file.End}, file.Keys); err != nil {
 				return err
 			}
 		}

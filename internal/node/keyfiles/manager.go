@@ -32,7 +32,7 @@ const (
 
 // The number of logs that do each kind of work at once. A write mostly waits for its two syncs.
 const (
-	writeSlotCount  = 16
+	writeSlotCount  = 8
 	mergeSlotCount  = 2
 	fillSlotCount   = 4
 	loadSlotCount   = 4
