@@ -21,7 +21,7 @@ const (
 	cycleLoadRate = 7500
 )
 
-// runOnSingleCores runs test on three nodes with one core each, which are linkDelay apart.
+// runOnSingleCores runs test on three nodes with one core each, which are linkDelay from each other and from the client.
 func runOnSingleCores(t *testing.T, linkDelay time.Duration, test func(*testing.T, *Cluster)) {
 	t.Parallel()
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
@@ -30,7 +30,7 @@ func runOnSingleCores(t *testing.T, linkDelay time.Duration, test func(*testing.
 			node.ThreadCount = 1
 			node.Disk.SetSpeed(disk.Speed{SyncLatency: cycleSyncLatency})
 		}
-		c.Network.SetLinks(ListNames(c.Nodes...), ListNames(c.Nodes...), network.Conditions{Delay: linkDelay})
+		c.Network.SetLinks(append(ListNames(c.Nodes...), ClientHost), ListNames(c.Nodes...), network.Conditions{Delay: linkDelay})
 		for _, node := range c.Nodes {
 			node.Start()
 		}
@@ -55,7 +55,9 @@ func TestNodeMakesOneGroupCommitPerPeriodOnlyUnderLoad(t *testing.T) {
 				var intervals []time.Duration
 				previousTime := time.Now()
 				c.Nodes[0].ObserveWrites(func(write disk.Write) {
-					if strings.Contains(write.Path, "/wal/") && !strings.HasSuffix(write.Path, "end-marker") {
+					// Larger writes prepare a spare segment.
+					const maxFrameBytes = 32 << 10
+					if strings.Contains(write.Path, "/wal/segment") && len(write.Data) <= maxFrameBytes {
 						mutex.Lock()
 						defer mutex.Unlock()
 						intervals = append(intervals, time.Since(previousTime))
@@ -79,8 +81,8 @@ func TestNodeMakesOneGroupCommitPerPeriodOnlyUnderLoad(t *testing.T) {
 				time.Sleep(time.Second)
 				load.Rate = 20
 				load.Verify = false
-				// The client's own link and batching take under 0.5 ms.
-				expected := 2*test.linkDelay + cycleSyncLatency + 500*time.Microsecond
+				// The generator's schedule takes up to 0.25 ms.
+				expected := 4*test.linkDelay + cycleSyncLatency + 150*time.Microsecond
 				require.InDelta(t, expected.Seconds()*1000, c.StartLoad(load)().P50Ms, 0.3)
 			})
 		})

@@ -12,13 +12,15 @@ const testPeriod = 4 * time.Millisecond
 func TestCyclesFollowEachOtherInOrder(t *testing.T) {
 	clock := newCycleClock(time.Now())
 	defer clock.alarm.Close()
-	previous, cycleTime := clock.findCycle(time.Second, testPeriod)
-	for range 2 * cyclesPerPeriod {
-		phase, nextTime := clock.findCycle(cycleTime, testPeriod)
-		require.Equal(t, previous%cyclesPerPeriod+sendingCycle, phase)
-		require.InDelta(t, testPeriod/cyclesPerPeriod, nextTime-cycleTime, 1)
+	previous, firstTime := clock.findNextCycle(time.Second, testPeriod)
+	cycleTime := firstTime
+	for range answeringCycle {
+		phase, nextTime := clock.findNextCycle(cycleTime, testPeriod)
+		require.Equal(t, previous%answeringCycle+sendingCycle, phase)
+		require.Greater(t, nextTime, cycleTime)
 		previous, cycleTime = phase, nextTime
 	}
+	require.Equal(t, firstTime+testPeriod, cycleTime)
 }
 
 func TestWritesDoNotStarveIfTheLoopMissesEveryWritingCycle(t *testing.T) {

@@ -196,8 +196,9 @@ func (l *eventLoop) iterate() bool {
 	l.health = l.set.services.LoadHealth()
 	l.progress.beginIteration(l.now)
 	work := l.pendingWork.Swap(0)
-	l.load.update(l.now, l.set.config.ThreadCount, l.set.services.Transport.MedianRoundTrip())
-	l.cycle.beginIteration(l.now, l.load.getCyclePeriod())
+	roundTrip := l.set.services.Transport.MedianRoundTrip()
+	l.load.update(l.now, l.set.config.ThreadCount, roundTrip)
+	l.cycle.beginIteration(l.now, l.load.getCyclePeriod(), roundTrip)
 	if work >= minParallelWork && len(shards) > 1 {
 		// What the first output holds must precede what its shards emit through other outputs.
 		l.flushMessages()
@@ -303,12 +304,12 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 // acknowledgements go to the same peers. It sets flushDeadline.
 func (l *eventLoop) holdMessages(isWriting, beginsWrite bool) bool {
 	syncDelay := l.set.services.WAL.SyncDelay()
-	interval := l.cycle.period / cyclesPerPeriod
 	switch phase := l.cycle.phase; {
 	case phase == betweenCycles:
 		return l.now < l.pacingDeadline
-	case phase != unbatched && beginsWrite && syncDelay < interval:
-		l.flushDeadline = min(l.flushDeadline, l.now+interval/2)
+	case phase != unbatched && beginsWrite && syncDelay < l.cycle.period/syncDelayDivisor:
+		// The next cycle, at the latest, sends them.
+		l.flushDeadline = min(l.flushDeadline, l.now+1)
 	case phase == unbatched && isWriting && syncDelay < maxMessageDelay:
 		l.flushDeadline = min(l.flushDeadline, l.now+maxMessageDelay)
 	default:
