@@ -8,12 +8,7 @@ import (
 
 const openDirectFlag = unix.O_DIRECT
 
-func (f osFile) Sync() error {
-	if f.usesRing() {
-		return f.callSystem("fdatasync", syncThroughRing)
-	}
-	return f.callSystem("fdatasync", unix.Fdatasync)
-}
+func (f osFile) Sync() error { return f.callSystem("fdatasync", unix.Fdatasync) }
 
 func (f osFile) CheckWriteback() error {
 	return f.callSystem("sync_file_range", func(fd int) error {

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -24,8 +23,6 @@ const framesPerSegment, maxSegmentFactor = 8, 4
 // Below lightLoadGroupBytes per group commit, wake-ups take most of the CPU time, and the writer waits on its own thread.
 // Above it, the other goroutines need that thread's processor.
 const lightLoadGroupBytes = 8 << 10
-
-var usesRing = os.Getenv("WEIR_EXPERIMENT_IO_URING") != ""
 
 // writer turns queued batches into frames. One goroutine owns it.
 type writer struct {
@@ -76,7 +73,7 @@ func (w *writer) writeUntilStopped() error {
 			if !w.isSealed {
 				sealTimer.Reset(sealDelay)
 			}
-			if w.meanGroupBytes < lightLoadGroupBytes && !usesRing {
+			if w.meanGroupBytes < lightLoadGroupBytes {
 				w.wakeWriter.WaitOnThread()
 			}
 			select {
