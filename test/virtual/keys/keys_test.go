@@ -172,9 +172,12 @@ func TestSoleReplicaRebuildsADamagedKeyFileFromItsRecords(t *testing.T) {
 		l.storeKeys()
 		l.fillSegments()
 		node := l.FindLeader(logName)
-		require.NoError(t, node.Disk.FlipBit(listFiles(node, ".keyindex")[0], 20))
-		require.ErrorContains(t, l.CompareReplicas(t.Context()), "key file is corrupt")
+		damagedPath := listFiles(node, ".keyindex")[0]
+		require.NoError(t, node.Disk.FlipBit(damagedPath, 20))
+		// Only the verification reads the file.
 		l.WaitUntil("the damage is repaired", l.CompareReplicas)
+		time.Sleep(time.Second)
+		require.NotContains(t, listFiles(node, ".keyindex"), damagedPath)
 		l.requireDuplicates()
 	})
 }
