@@ -19,8 +19,8 @@ const (
 type diskShare struct {
 	// lacksBandwidth means that the disk has been saturated since the node became degraded.
 	lacksBandwidth bool
-	// The results of credit.Pool.TakeNeed and HasLongWALQueue count as true until these times.
-	needEndTime, queueEndTime time.Duration
+	// The results of credit.Pool.TakeNeed, HasLongWALQueue and TakeUrgentRecovery count as true until these times.
+	needEndTime, queueEndTime, urgencyEndTime time.Duration
 	// quorumDelay is the highest result of credit.Pool.TakeQuorumDelay, until quorumDelayEndTime.
 	quorumDelay, quorumDelayEndTime time.Duration
 }
@@ -60,6 +60,13 @@ func (n *Node) shareDisk(bufferLimitBytes int64) {
 	}
 	if n.pool.HasLongWALQueue() {
 		state.queueEndTime = now + signalTimeout
+	}
+	if n.pool.TakeUrgentRecovery() {
+		state.urgencyEndTime = now + signalTimeout
+	}
+	// The install waits for the writes that apply has already queued for its log.
+	if now < state.urgencyEndTime {
+		slack = 0
 	}
 	// Without slack the WAL cannot keep every replica current, and a snapshot does so with half of the bandwidth.
 	includesOthers := now < state.queueEndTime && (slack > 0 || now < state.needEndTime)

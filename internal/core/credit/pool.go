@@ -94,9 +94,9 @@ type Pool struct {
 	excessPercent counter
 	// walRate is the argument of SetWALRate.
 	walRate counter
-	// isNeeded and quorumDelay are the next results of TakeNeed and TakeQuorumDelay.
-	isNeeded    atomic.Bool
-	quorumDelay counter
+	// These are the next results of TakeNeed, TakeUrgentRecovery and TakeQuorumDelay.
+	isNeeded, hasUrgentRecovery atomic.Bool
+	quorumDelay                 counter
 }
 
 // NewPool returns the pool of a node with the given limits.

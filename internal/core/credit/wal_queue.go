@@ -58,6 +58,12 @@ func (p *Pool) TakeQuorumDelay() time.Duration { return time.Duration(p.quorumDe
 // TakeNeed reports whether a Needed follower on a slow disk has asked for its credit since the last call.
 func (p *Pool) TakeNeed() bool { return p.isNeeded.Swap(false) }
 
+// ReportUrgentRecovery records that a log has no quorum before a replica of this node has installed a snapshot.
+func (p *Pool) ReportUrgentRecovery() { p.hasUrgentRecovery.Store(true) }
+
+// TakeUrgentRecovery reports whether ReportUrgentRecovery was called since the last call.
+func (p *Pool) TakeUrgentRecovery() bool { return p.hasUrgentRecovery.Swap(false) }
+
 // LimitToWALRate lowers a result of FollowerCredit according to Pool.SetWALRate. Any entry fits while the queue has
 // room, however slow the disk is, so most of the limit is expressed in entries.
 func (a *Account) LimitToWALRate(credit raft.LogSize, priority Priority) raft.LogSize {

@@ -44,6 +44,9 @@ func (r *Replica) updateRecovery() {
 		state.isPaused = true
 		r.host.Notify(EventPaused)
 	}
+	if request.Urgent {
+		r.pool.ReportUrgentRecovery()
+	}
 	var imported raft.SnapshotRequest
 	if request.TargetIndex == 0 {
 		imported = r.planImport()

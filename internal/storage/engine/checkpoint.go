@@ -41,18 +41,21 @@ const (
 // thousands of quiet logs, and neither kind starves.
 type syncQueues struct {
 	large, small logQueue
-	preferSmall  bool
+	// wasSmall means that the last log came from small.
+	wasSmall bool
+	// urgent logs have batches of their own; see SetUrgent.
+	urgent logQueue
 }
 
-func (q *syncQueues) pop() *appliedLog {
-	q.preferSmall = !q.preferSmall
-	if len(q.small) > 0 && (q.preferSmall || len(q.large) == 0) {
-		return q.small.pop()
+// selectQueue returns the queue of the next log, which is empty if there is none.
+func (q *syncQueues) selectQueue(isUrgent bool) *logQueue {
+	if isUrgent {
+		return &q.urgent
 	}
-	if len(q.large) > 0 {
-		return q.large.pop()
+	if len(q.small) > 0 && (!q.wasSmall || len(q.large) == 0) {
+		return &q.small
 	}
-	return nil
+	return &q.large
 }
 
 // checkpointJob is one log's checkpoint on its way through a sync batch and the committer.
@@ -115,9 +118,12 @@ func (c *checkpointer) scheduleCheckpoint(log *appliedLog) {
 		return
 	}
 	log.isInSyncQueue = true
-	if log.hasPriority || log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
+	switch {
+	case log.isUrgent:
+		c.syncQueues.urgent.push(log)
+	case log.hasPriority || log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes:
 		c.syncQueues.large.push(log)
-	} else {
+	default:
 		c.syncQueues.small.push(log)
 	}
 	c.syncReady.Signal()
@@ -133,10 +139,12 @@ func (c *checkpointer) computeBatchLimit() int {
 // gatherRequests waits until another batch may run, and is worth its sync or due. It requires c.mutex.
 func (c *checkpointer) gatherRequests() {
 	queues := &c.syncQueues
-	for (len(queues.small)+len(queues.large) == 0 || c.syncCount >= c.computeBatchLimit()) && !c.isStopped {
+	for (len(queues.small)+len(queues.large) == 0 || c.syncCount >= c.computeBatchLimit()) && !c.isStopped &&
+		!c.canStartUrgentBatch() {
 		c.syncReady.Wait()
 	}
-	for !c.isStopped && c.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
+	for !c.isStopped && c.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs &&
+		len(queues.urgent) == 0 {
 		delay := min(time.Duration(len(c.logs))*gatherDelayPerLog, maxGatherDelay)
 		step := delay / gatherStepCount
 		if len(queues.large) > 0 {
@@ -165,13 +173,18 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 		if c.directory.CanShareSync() {
 			maxLogs = maxBatchLogs
 		}
+		isUrgent := len(c.syncQueues.urgent) > 0
+		freeBytes := c.computeBatchBytes()
 		for len(jobs) < maxLogs {
-			log := c.syncQueues.pop()
-			if log == nil {
+			queue := c.syncQueues.selectQueue(isUrgent)
+			if len(*queue) == 0 || (len(jobs) > 0 && (*queue)[0].getBufferedBytes() > freeBytes) {
 				break
 			}
+			log := queue.pop()
+			c.syncQueues.wasSmall = queue == &c.syncQueues.small
 			log.isInSyncQueue = false
 			if log.canCheckpoint() {
+				freeBytes -= log.getBufferedBytes()
 				jobs = append(jobs, &checkpointJob{
 					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes, hasPriority: log.hasPriority,
 					stalledTrim: log.takeStalledTrim(),

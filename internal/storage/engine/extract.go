@@ -201,7 +201,7 @@ func (e *Engine) replayEntries(
 		return err
 	}
 	for {
-		entries, err := e.options.WAL.ReadEntries(id, state.Index+1, math.MaxUint64, replayChunkBytes)
+		entries, err := e.options.WAL.ReadEntriesInClass(e.selectReplayClass(id), id, state.Index+1, math.MaxUint64, replayChunkBytes)
 		if errors.Is(err, wal.ErrUnavailable) {
 			return nil
 		} else if err != nil {

@@ -71,8 +71,10 @@ type appliedLog struct {
 	isOpening, isApplying, isCheckpointing bool
 	isInApplyQueue, isInSyncQueue          bool
 	needsCheckpoint, hasPriority           bool
-	tasks                                  []task
-	durableIndex                           uint64
+	// isUrgent is the argument of SetUrgent.
+	isUrgent     bool
+	tasks        []task
+	durableIndex uint64
 	// durableEnd is the end of the last checkpoint that Open, a sync batch or an install has had.
 	durableEnd store.Position
 	// isInJoinQueue lasts until the end of the log's turn, and needsJoin asks for another.

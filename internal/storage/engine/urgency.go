@@ -1,13 +1,70 @@
 package engine
 
-import "github.com/saltmarsh/weir/internal/ids"
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+)
+
+// maxBatchDuration is about the time for which the logs of one sync batch may occupy a saturated disk. An install waits
+// for the whole batch that its log is in.
+const maxBatchDuration = 250 * time.Millisecond
 
 // SetUrgent reports whether a log has no quorum before this replica has installed a snapshot. The writes and syncs of its
-// store then do not wait for the disk scheduler. It does not block.
-func (im *importer) SetUrgent(id ids.LogID, isUrgent bool) {
-	im.updateLog(id, func(log *appliedLog) {
+// store then wait neither for the disk scheduler nor for other checkpoints. It does not block.
+func (c *checkpointer) SetUrgent(id ids.LogID, isUrgent bool) {
+	c.updateLog(id, func(log *appliedLog) {
 		if current := log.view.Load(); current != nil {
 			current.store.SetUrgent(isUrgent)
 		}
+		if isUrgent && !log.isUrgent && log.isInSyncQueue {
+			c.syncQueues.remove(log)
+			log.isInSyncQueue = false
+		}
+		log.isUrgent = isUrgent
+		c.scheduleCheckpoint(log)
 	})
+}
+
+// selectReplayClass returns the class of the next read of the unapplied entries of log id. They can be a whole backlog
+// limit, which must not take a saturated disk from the replicas that quorums need.
+func (e *Engine) selectReplayClass(id ids.LogID) iosched.Class {
+	class := iosched.WAL
+	if e.options.Scheduler.IsSaturated() {
+		e.updateLog(id, func(log *appliedLog) {
+			if !log.isUrgent {
+				class = iosched.Snapshot
+			}
+		})
+	}
+	return class
+}
+
+func (q *syncQueues) remove(log *appliedLog) {
+	for _, queue := range []*logQueue{&q.urgent, &q.large, &q.small} {
+		*queue = slices.DeleteFunc(*queue, func(other *appliedLog) bool { return other == log })
+	}
+}
+
+// canStartUrgentBatch gives urgent logs as many batches again as the others have. It requires c.mutex.
+func (c *checkpointer) canStartUrgentBatch() bool {
+	return len(c.syncQueues.urgent) > 0 && c.syncCount < 2*c.computeBatchLimit()
+}
+
+// computeBatchBytes returns the most that the logs of a sync batch may have to write, unless it has only one.
+func (c *checkpointer) computeBatchBytes() int64 {
+	if !c.options.Scheduler.IsSaturated() {
+		return math.MaxInt64
+	}
+	return int64(c.options.Scheduler.WALRate() * maxBatchDuration.Seconds())
+}
+
+func (l *appliedLog) getBufferedBytes() int64 {
+	if current := l.view.Load(); current != nil {
+		return current.store.BufferedBytes()
+	}
+	return 0
 }
