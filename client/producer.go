@@ -22,6 +22,9 @@ const (
 	windowRecoveryDelay = 500 * time.Millisecond
 	// stallRoundTrips allows for the spread of commit delays, which take one to three fsyncs.
 	stallRoundTrips = 4
+	// A node that does not lead a log refuses its append at once. After probeTimeout without that, the appends that wait
+	// for the result follow, and share a slow commit instead of waiting for the next.
+	probeTimeout = 150 * time.Millisecond
 	// timerResolution bounds how often a producer scans its queue for expired appends.
 	timerResolution = 5 * time.Millisecond
 	never           = time.Duration(math.MaxInt64)
@@ -339,12 +342,21 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	p.sentCount++
 	p.inFlightCount++
 	p.scheduleTimer(now+p.getStallTimeout(), now)
+	if p.canEndProbe() {
+		p.scheduleTimer(now+probeTimeout, now)
+	}
 	if p.target.session.isEntry.Load() && p.mayBypassEntry() {
 		if direct := p.route.findDirectSession(); direct != nil && direct != p.target.session {
 			p.interrupted = true
 			p.resumeTime = now
 		}
 	}
+}
+
+// canEndProbe reports whether probeTimeout applies. Without retries, a silent node would fail every append that it gets.
+func (p *producer) canEndProbe() bool {
+	return p.probing && !p.interrupted && !p.isRegistering && p.client.config.retriesEnabled &&
+		p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_LEADER
 }
 
 // getStallTimeout returns how long an attempt may stay unanswered. Without retries, giving up before the
@@ -389,6 +401,10 @@ func (p *producer) handleTimer() {
 			} else {
 				wakeTime = min(wakeTime, pending.deadline)
 			}
+		}
+		if pending.inFlight && p.canEndProbe() {
+			p.probing = now < pending.sendTime+probeTimeout
+			wakeTime = min(wakeTime, pending.sendTime+probeTimeout)
 		}
 		if pending.inFlight {
 			// A retry would only queue behind an attempt that a slow link still carries.

@@ -146,6 +146,12 @@ func TestFailoverOnSlowDisksDoesNotThrottleTheClient(t *testing.T) {
 	requireFailoverBound(t, killLeaderOnSlowDisks(t, 400*time.Millisecond))
 }
 
+// The appends behind a client's first one to the new leader must share its commit.
+func TestFailoverWithFsyncsOfHalfASecondTakesAtMostFiveSeconds(t *testing.T) {
+	t.Parallel()
+	requireFailoverBound(t, killLeaderOnSlowDisks(t, 500*time.Millisecond))
+}
+
 func TestFailoverOnVerySlowDisksTakesAtMostFiveSeconds(t *testing.T) {
 	t.Parallel()
 	result := killLeaderOnSlowDisks(t, 700*time.Millisecond)
