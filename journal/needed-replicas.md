@@ -40,6 +40,21 @@ tell by itself that the other one is paused. The limit is mostly in entries, so 
 
 Only a degraded node limits credit by time. Among equal disks that would commit each log on two of them and pause the third.
 
+A slow disk returns credit only with each group commit, so a wait of 100 ms refused even a publisher with a timeout of 60 s, whose window then fell to one. Such an append now waits for a
+twentieth of its timeout. With a lost zone and no slack left, that publisher's longest wait fell from 3.7 to 0.8 s.
+
+### After the slack has ended
+
+The deferred writes are a debt, here 240 MB. A zone was lost at second 130, when 40 replicas had paused, and their logs waited for 29 s. Each install waited for a sync batch of up to 64 logs.
+Urgent logs now have their own batches, a batch on a saturated disk is limited to 250 ms of it, and apply keeps its whole share meanwhile. The reads with which a tail finds its
+acknowledged end were unscheduled, and took the whole disk; they now count as the snapshot's.
+
+| Zone lost at second | 110 | 118 | 130 | 200 |
+|---|---|---|---|---|
+| Longest wait | 3.1 s; 8.6 s | 1.0 s | 4.0 s; 3 ms | 3 ms |
+
+The short ones are from loans. **Between a pause and its loan, 5 s can be missed**, because a paused replica must write its own debt before it installs anything.
+
 ## Admission beside a needed disk
 
 [Counting a degraded disk's whole delay as base delay](bug-transfers-1-queue-as-latency.md) had let a queue raise its own limit. That disk now bounds its queue
@@ -76,5 +91,26 @@ The disks that [undid the earlier fix](bug-thaw-sustained-busy.md) alternate bet
 ## Slow apply: importing against pausing
 
 A follower on a node that is degraded by its apply requests a snapshot by itself, and installs it without dropping the later entries. That needed no change to Raft or to the transfer.
+With apply limited to 200 KB/s, a backlog limit of 4 MiB and a lost zone for 30 s:
+
+| Follower | Missed of 55,000 | Cost |
+|---|---|---|
+| Pausing | 3,901. A needed follower cannot pause, so its log ran at the rate of apply | |
+| **Importing** | 0 | The records of the logs that apply cannot follow arrive twice |
+
 Without the verdict, three equally slow nodes would pull from each other. The leader counts imports as pauses for the controller, which otherwise would never replace such a replica.
 A leader with slow apply now hands over even while the quorum needs its disk, because only a follower can import. Without that, 3 of 20 runs missed over 800 appends.
+
+## Hand-overs on slow disks
+
+After a redirect, the Go client kept one append in flight until its result. That was one of [the six writes in sequence](bug-journal-15-slow-fsyncs-everywhere.md). A node that does not lead answers at once, so the client now
+sends the rest after 150 ms of silence.
+
+| Case | Before, 3 runs | After, 10 runs |
+|---|---|---|
+| handover-1: misses | 266 to 297 | 16 to 155, median 22 |
+| journal-15: misses | 120 to 200 | 48 to 120 |
+| Failover with fsyncs of 500 ms: longest wait | 5.0 to 5.5 s | 3.9 to 4.5 s |
+| The same with 700 ms | 10.7 to 13.9 s | 10.3 to 13.5 s |
+
+The other five remain. At 400 ms each they exceed 2 s, so journal-15 needs appends before the first commit of a term, and votes that are requested before the candidate's own is durable. Neither was built.
