@@ -151,7 +151,7 @@ func (p *Piece) Close() {
 	e := p.engine
 	p.Piece.Close()
 	e.mutex.Lock()
-	isDeleted := p.log.isDeleted && e.logs[p.log.id] == nil
+	isDeleted := p.log.isDeleted
 	e.mutex.Unlock()
 	if isDeleted {
 		e.logRemovalError(p.log, e.directory.RemovePieces(p.log.id, nil))

@@ -37,7 +37,9 @@ func (n *testNode) installTail(source *testNode) error {
 	for {
 		from, err := n.ImportPosition(testLog)
 		require.NoError(n.t, err)
-		if from.Byte >= acknowledged.Byte {
+		if from == source.getEnd() {
+			return n.install(source) // The bytes beyond a hole may reach further than the stream.
+		} else if from.Byte >= acknowledged.Byte {
 			tail, err := source.CreateTail(testLog, from)
 			require.NoError(n.t, err)
 			return n.InstallTail(context.Background(), testLog, tail, acknowledged)
@@ -331,6 +333,10 @@ func (r *tailRun) fill() {
 	require.NoError(r.t, r.n.receiveChunks(r.source, piece, r.random.IntN(10)))
 }
 
+func (r *tailRun) convert() {
+	require.NoError(r.t, r.n.ConvertSegments(r.t.Context(), testLog, func(uint64) {}))
+}
+
 // join waits for the joins that are possible.
 func (r *tailRun) join() {
 	r.n.waitForTrim()
@@ -395,6 +401,59 @@ func (r *tailRun) crashDuring(operation func()) {
 	}))
 }
 
+func TestPowerLossBeforeEachWriteOfATailItsPiecesAndAJoin(t *testing.T) {
+	t.Parallel()
+	const appliedIndex = 100
+	h := newHistoryWithTails(t, 1, 300)
+	r := &tailRun{t: t, random: rand.New(rand.NewPCG(1, 4)), h: h, fs: vfs.NewMemFS()}
+	r.source, r.n = startReplica(t, vfs.NewMemFS(), h, h.getLastIndex()), startReplica(t, r.fs, h, appliedIndex)
+	r.n.waitForTrim()
+	// Each crash has the number of offsets that were durable before it.
+	type crash struct {
+		fs          *vfs.MemFS
+		storedCount int
+	}
+	var mutex sync.Mutex
+	var crashes []crash
+	storedCount := len(r.listStoredOffsets())
+	r.fs.SetHook(func(operation vfs.Operation, _ string) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operation != vfs.OpRead {
+			crashes = append(crashes, crash{r.fs.CrashClone(r.random), storedCount})
+		}
+		return nil
+	})
+	require.NoError(t, r.n.installTail(r.source))
+	h.addAppends(t, 300, 100)
+	r.n.applyUpTo(testLog, h, h.getLastIndex())
+	for r.n.LacksHistory(testLog) {
+		r.n.waitForTrim()
+		count := len(r.listStoredOffsets())
+		mutex.Lock()
+		storedCount = count
+		mutex.Unlock()
+		r.n.fillPiece(r.source, r.n.ListMissingRanges(testLog)[0], 20_000)
+	}
+	r.join()
+	r.fs.SetHook(nil)
+	r.source.applyUpTo(testLog, h, h.getLastIndex())
+	expectedHash := r.source.requireHistory(testLog, h)
+
+	for _, current := range crashes {
+		r.n = startNode(t, current.fs)
+		r.n.open(testLog)
+		require.GreaterOrEqual(t, len(r.listStoredOffsets()), current.storedCount)
+		r.n.applyUpTo(testLog, h, h.getLastIndex())
+		r.n.requireKeys(r.source)
+		r.n.fillHistory(r.source)
+		r.join()
+		require.Equal(t, expectedHash, r.n.requireHistory(testLog, h))
+		r.n.close()
+	}
+	t.Logf("crashCount=%d", len(crashes))
+}
+
 var tailSeedCount = flag.Uint64("tail-seeds", 6, "number of random runs of a replica with missing ranges")
 
 func TestMissingRangesMatchTheSourceUnderRandomOperationsAndPowerLosses(t *testing.T) {
@@ -405,7 +464,7 @@ func TestMissingRangesMatchTheSourceUnderRandomOperationsAndPowerLosses(t *testi
 			r.source = startReplica(t, vfs.NewMemFS(), r.h, r.h.getLastIndex())
 			r.n = startReplica(t, r.fs, r.h, r.random.Uint64N(2)*r.random.Uint64N(300))
 			r.takeTail()
-			operations := []func(){r.follow, r.takeTail, r.fill, r.fill, r.fill}
+			operations := []func(){r.follow, r.takeTail, r.fill, r.fill, r.fill, r.convert}
 			for range 30 {
 				r.n.applyUpTo(testLog, r.h, r.h.getLastIndex())
 				if operation := operations[r.random.IntN(len(operations))]; r.random.IntN(2) == 0 {
