@@ -12,6 +12,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The model of the voting rule](voting-model.md)
 - [Replicas that vote without their history: the rules and their model](tail-model.md)
 - [One fetcher for missing ranges, damage and reads of what is not local](fetcher.md)
+- [Tails and missing ranges in the store](missing-ranges.md)
 - [Holders, loans and the return of a node](loans.md)
 - [The layout of key files](key-files.md)
 - [Restored, absent and damaged data directories](restored-directories.md)

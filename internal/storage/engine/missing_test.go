@@ -119,8 +119,9 @@ func (n *testNode) requireHonestAnswers(source *testNode, h *history, random *ra
 		offset, _, err := n.FindOffsetByTime(testLog, target.Timestamp)
 		requireEqual(target.Offset, offset, err, isMissing(target.Offset))
 
+		maxRecords := 1 << random.IntN(12)
 		lookUp := func(node *testNode) ([]record.Stored, error) {
-			return node.LookupKey(testLog, target.Key, target.Offset+1, 3, math.MaxInt)
+			return node.LookupKey(testLog, target.Key, target.Offset+1, maxRecords, math.MaxInt)
 		}
 		expected, _ := lookUp(source)
 		records, err := lookUp(n)

@@ -96,7 +96,8 @@ func (s *Store) updateMissingRanges() {
 }
 
 // Skip durably extends the stream to end with a missing range. annotations may be nil. All frames must be durable, and no
-// write may run. Only a checkpoint records end, so Open undoes the call unless its extent reaches that position.
+// write may run. Only a checkpoint records end, so Open undoes the call unless its extent reaches that position. It removes the
+// segments beyond the end of the stream, so the caller first extends that to FindKeptEnd.
 func (s *Store) Skip(end Position, annotations *Annotations) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -108,7 +109,7 @@ func (s *Store) Skip(end Position, annotations *Annotations) error {
 	} else if end.Byte <= active.end.Byte || end.Offset < active.end.Offset {
 		return fmt.Errorf("%w: log=%d ends at %+v, and cannot skip to %+v", ErrDiverged, s.name.Log, active.end, end)
 	}
-	if err := s.releaseUnconnected(); err != nil {
+	if err := s.removeUnconnected(); err != nil {
 		return err
 	}
 	if active.end != active.start {

@@ -75,29 +75,9 @@ func TestMissingRangeOutlastsTheLossOfItsFileOrOfTheManifest(t *testing.T) {
 		require.Equal(t, expected, s.ListMissingRanges(s.Extent()))
 		_, err := s.Read(Query{From: expected[0].Start.Offset, Until: expected[0].End.Offset, MaxRecords: 1}, s.Extent().End)
 		require.ErrorIs(t, err, ErrNotLocal)
+		_, err = s.LookupKey([]byte("absent"), Query{Until: s.Extent().End.Offset, MaxRecords: 1}, s.Extent().End)
+		require.ErrorIs(t, err, ErrNotLocal)
 		fillFrom(t, s, source, func() {})
 		m.requireReads(t, s, source.Extent())
 	}
-}
-
-func TestSkipKeepsTheSegmentsBeyondAHoleAsPieces(t *testing.T) {
-	const frameCount = 200
-	m := newUpgradedModel(1, frameCount, 0, shortSegmentBytes)
-	fs := vfs.NewMemFS()
-	_, s := openStore(t, fs, Extent{})
-	m.writeFrames(t, s, 0, frameCount/2)
-	syncStore(t, s)
-	lost, kept := s.segments[len(s.segments)-4], s.segments[len(s.segments)-3]
-	s.Close()
-	require.NoError(t, fs.Remove(lost.data.path))
-	_, s = openStore(t, fs, Extent{})
-	require.Equal(t, lost.start, s.Extent().End)
-
-	require.NoError(t, s.Skip(m.positions[frameCount], nil))
-	s.Close()
-	_, s = openStore(t, fs, Extent{End: m.positions[frameCount]})
-	require.Equal(t, []Extent{{Start: lost.start, End: m.positions[frameCount]}}, s.ListMissingRanges(s.Extent()))
-	piece, err := s.directory.OpenPiece(s.name.Log, Extent{Start: kept.start, End: kept.end})
-	require.NoError(t, err)
-	require.Equal(t, kept.end, piece.Position())
 }

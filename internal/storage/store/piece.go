@@ -77,25 +77,6 @@ func (d *Directory) RemovePieces(log ids.LogID, missing []Extent) error {
 	return (&Store{directory: d, name: Name{Log: log, Generation: pieceGeneration}}).removeFiles(names)
 }
 
-// releaseUnconnected turns the segments after the end of the stream into pieces, because Open would take them for parts of a
-// stream that has skipped them. It requires writeMutex.
-func (s *Store) releaseUnconnected() error {
-	for index, name := range slices.Backward(s.unconnected) {
-		released := s.newSegment(name)
-		var err error
-		if name.salt == missingSalt {
-			err = released.remove()
-		} else {
-			err = ignoreMissing(released.renameTo(Name{Log: s.name.Log, Generation: pieceGeneration}))
-		}
-		if err != nil {
-			return err
-		}
-		s.unconnected = s.unconnected[:index]
-	}
-	return nil
-}
-
 // OpenPiece returns the piece of log for extent, with the frames that earlier pieces with the same start have received. No
 // other open piece may overlap it.
 func (d *Directory) OpenPiece(log ids.LogID, extent Extent) (*Piece, error) {

@@ -184,16 +184,19 @@ type sealedSegment struct {
 	frames   []byte
 }
 
-// readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its file is local. It also
+// readSealedSegments omits a first segment whose beginning the store has trimmed or lost, since its files are local. It also
 // omits the last segment, which keeps the two files that a tail has caused until the next one begins.
 func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSegment, err error) {
 	files := slices.DeleteFunc(listSegmentFiles(node.Disk), func(file storeFile) bool { return file.log != log })
+	for len(files) > 0 && files[0].salt&originBits == originBits {
+		files = files[1:]
+	}
 	for len(files) > 0 && files[len(files)-1].salt&originBits == originBits {
 		files = files[:len(files)-1]
 	}
 	for index := 0; index+1 < len(files); index++ {
 		file := files[index]
-		if origin := file.salt & originBits; origin <= originConversion || (index == 0 && origin == originBits) {
+		if file.salt&originBits <= originConversion {
 			continue
 		}
 		segment := sealedSegment{storeFile: file, nodeName: node.Name, endByte: files[index+1].startByte}
