@@ -14,5 +14,8 @@
 // its difference from the batch's last such value, modulo 2^64. No encoder writes a header count in such a needlessly long
 // form, so a batch needs no flag for it. The other forms of that kind are reserved.
 //
+// A producer's compressed batch keeps its bytes, and so Kafka's encoding of its records: see Compressed. The enclosing entry or
+// frame tells the two forms apart, and Batch reads both.
+//
 // Decoding copies nothing: decoded records alias the batch. No input makes a decoder panic.
 package record

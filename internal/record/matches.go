@@ -2,42 +2,39 @@ package record
 
 import "bytes"
 
-// KeyQuery selects the last MaxRecords records of a batch that have Key and an offset below Until.
+// KeyQuery selects the last MaxRecords records of a batch that have Key and an offset below Until. MaxRecords is positive.
 type KeyQuery struct {
 	Key        []byte
 	Until      uint64
 	MaxRecords int
 }
 
-// AppendMatches appends copies of the selected records of batch to found, in order. The batch's records start at
-// firstOffset and have timestamp. It allocates nothing for the other records, and also returns the number of all.
-func (q KeyQuery) AppendMatches(
-	found []Stored, batch []byte, firstOffset uint64, timestamp int64,
-) (_ []Stored, recordCount int, err error) {
+// AppendMatches appends copies of the selected records of batch to found, in order. It allocates nothing for records with
+// another key, and holds at most MaxRecords copies at a time.
+func (q KeyQuery) AppendMatches(found []Stored, batch *Batch) ([]Stored, error) {
+	// matches is a ring, whose elements keep their memory in encodings.
+	var matches []Stored
+	var encodings [][]byte
 	matchCount := 0
-	iterator := NewIterator(batch)
-	for ; iterator.Next(); recordCount++ {
-		if firstOffset+uint64(recordCount) < q.Until && bytes.Equal(iterator.Key(), q.Key) {
-			matchCount++
+	err := batch.VisitRecords(func(current *Stored) bool {
+		if current.Offset >= q.Until || !bytes.Equal(current.Key, q.Key) {
+			return true
 		}
-	}
-	if err := iterator.Err(); err != nil {
-		return found, recordCount, err
-	}
-	iterator = NewIterator(batch)
-	for offset, start := firstOffset, 0; matchCount > 0 && iterator.Next(); offset++ {
-		end := len(batch) - iterator.RemainingBytes()
-		if bytes.Equal(iterator.Key(), q.Key) {
-			if matchCount <= q.MaxRecords {
-				copied := NewIterator(bytes.Clone(batch[start:end]))
-				copied.Next()
-				match := Stored{Record: copied.Record(), Offset: offset, Timestamp: timestamp}
-				match.ProducerTime, _ = iterator.ProducerTime() // It may be relative to an earlier record.
-				found = append(found, match)
-			}
-			matchCount--
+		if matchCount < q.MaxRecords {
+			matches = append(matches, Stored{})
+			encodings = append(encodings, nil)
 		}
-		start = end
+		index := matchCount % q.MaxRecords
+		encodings[index] = Append(encodings[index][:0], current.Record)
+		copied := NewIterator(encodings[index])
+		copied.Next()
+		matches[index] = Stored{Record: copied.Record(), Offset: current.Offset, Timestamp: current.Timestamp}
+		matchCount++
+		return true
+	})
+	if err != nil {
+		return found, err
 	}
-	return found, recordCount, nil
+	oldestIndex := matchCount % max(len(matches), 1)
+	return append(append(found, matches[oldestIndex:]...), matches[:oldestIndex]...), nil
 }

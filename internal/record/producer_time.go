@@ -32,14 +32,16 @@ func (it *Iterator) EventTime(timestamp int64) int64 {
 	return timestamp / int64(time.Millisecond)
 }
 
-// FindMaxEventTime returns the highest Stored.EventTime in batch, if its log gave it timestamp. It ignores what follows
-// a malformed record, and returns math.MinInt64 without any record.
-func FindMaxEventTime(batch []byte, timestamp int64) int64 {
-	maxTime := int64(math.MinInt64)
+// summarizeRecords is Batch.Summarize for uncompressed records. It returns math.MinInt64 without any.
+func summarizeRecords(batch []byte, timestamp int64, visitKey func(hash uint32)) (maxEventTime int64) {
+	maxEventTime = math.MinInt64
 	for iterator := NewIterator(batch); iterator.Next(); {
-		maxTime = max(maxTime, iterator.EventTime(timestamp))
+		maxEventTime = max(maxEventTime, iterator.EventTime(timestamp))
+		if key := iterator.Key(); len(key) > 0 {
+			visitKey(HashKey(key))
+		}
 	}
-	return maxTime
+	return maxEventTime
 }
 
 // HashContents returns the XXH3 hash that batch would have without its producer timestamps, which KafkaJS renews in each

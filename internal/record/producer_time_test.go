@@ -18,7 +18,8 @@ func TestEventTimeFallsBackToTheLogsTimestamp(t *testing.T) {
 	for expected, records := range map[int64][]Record{
 		math.MinInt64: nil, -1: {early}, 50: {early, {}}, 70: {late, {}, early},
 	} {
-		require.Equal(t, expected, FindMaxEventTime(AppendBatch(nil, records), timestamp))
+		batch := Batch{Timestamp: timestamp, Body: AppendBatch(nil, records)}
+		require.Equal(t, expected, batch.Summarize(func(uint32) {}))
 	}
 }
 
@@ -38,7 +39,7 @@ func TestContentHashIgnoresOnlyProducerTimes(t *testing.T) {
 
 func TestKeyMatchKeepsItsProducerTime(t *testing.T) {
 	records := []Record{{HasProducerTime: true, ProducerTime: 100}, {Key: []byte("k"), HasProducerTime: true, ProducerTime: 93}}
-	found, _, err := KeyQuery{Key: []byte("k"), Until: 2, MaxRecords: 1}.AppendMatches(nil, AppendBatch(nil, records), 0, 0)
+	found, err := KeyQuery{Key: []byte("k"), Until: 2, MaxRecords: 1}.AppendMatches(nil, &Batch{RecordCount: 2, Body: AppendBatch(nil, records)})
 	require.NoError(t, err)
 	require.Equal(t, []Stored{{Record: records[1], Offset: 1}}, found)
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/record"
 )
@@ -14,8 +12,9 @@ const keyFilterBitCount = 5
 // unapplied entries, which may be on disk. It stops excluding entries that have more than about 30 distinct keys.
 type keyFilter uint64
 
-func newKeyFilter(key []byte) (filter keyFilter) {
-	hash := xxh3.Hash(key)
+func newKeyFilter(key []byte) keyFilter { return convertKeyHash(record.HashKey(key)) }
+
+func convertKeyHash(hash uint32) (filter keyFilter) {
 	for range keyFilterBitCount {
 		filter |= 1 << (hash % 64)
 		hash /= 64
@@ -27,6 +26,16 @@ func newKeyFilter(key []byte) (filter keyFilter) {
 func computeKeyFilter(data []byte) (filter keyFilter) {
 	var payload sequencer.Payload
 	_ = payload.Decode(data) // The sequencer has accepted it.
+	if payload.IsCompressed {
+		compressed, _ := record.DecodeCompressed(payload.Body)
+		for hash := range compressed.KeyHashes() {
+			filter |= convertKeyHash(hash)
+			if filter == ^keyFilter(0) {
+				break
+			}
+		}
+		return filter
+	}
 	// An iterator would also read the end of the record, which costs a cache miss.
 	if payload.RecordCount == 1 {
 		return filter.addKey(record.FirstKey(payload.Body))

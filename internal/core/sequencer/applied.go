@@ -15,6 +15,8 @@ type AppliedState struct {
 type Effect struct {
 	// Records holds the encoded records to store at Result.Offset, or nil. It aliases the entry's data.
 	Records []byte
+	// IsCompressed is that of Header. It implies IsUpgraded.
+	IsCompressed bool
 	// Key must be stored with the records if HasKey is true.
 	Key    Key
 	HasKey bool
@@ -90,9 +92,12 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 		if result.Outcome == OutcomeStored {
 			expected = s.storeRecords(payload)
 			effect.Records = payload.Body
+			effect.IsCompressed = payload.IsCompressed
 			if payload.HasKey() {
 				effect.Key = s.createKey(payload, result.Offset)
 				effect.HasKey = true
+			}
+			if payload.HasKey() && !payload.IsCompressed {
 				effect.BodyHash, effect.HasBodyHash = payload.payloadHash, true
 			}
 		}

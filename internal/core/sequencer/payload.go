@@ -56,7 +56,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch) != 0:
+	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch|flagCompressed) != 0:
 		return payloadVersion
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagRecordsKeyWindow) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
@@ -106,8 +106,10 @@ const (
 	// flagKeySearch and flagKeyMatch mark the parts of a KeySearch.
 	flagKeySearch = 1 << 9
 	flagKeyMatch  = 1 << 10
-	knownFlags    = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch
+	// flagCompressed is Header.IsCompressed. It has no section.
+	flagCompressed = 1 << 11
+	knownFlags     = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch | flagCompressed
 
 	// MaxHeaderBytes is the most that AppendHeader and AttachKeySearch add. An append has no key if it has an identity.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -152,6 +154,8 @@ type Header struct {
 	Producer          Producer
 	Key               KeyHash
 	HasExpectedOffset bool
+	// IsCompressed means that the body of an append is a record.Compressed. It needs ids.ClusterVersion4.
+	IsCompressed bool
 	// SetsRevision makes a CommandSetCursor give the cursor a revision.
 	SetsRevision   bool
 	ExpectedOffset uint64
@@ -242,7 +246,9 @@ func setFlag(data []byte, flag uint16) []byte {
 }
 
 // NeedsUpgrade reports whether p has a format of ids.ClusterVersion4.
-func (p *Payload) NeedsUpgrade() bool { return p.hasExtendedBody || p.Command >= CommandBeginHistory }
+func (p *Payload) NeedsUpgrade() bool {
+	return p.hasExtendedBody || p.IsCompressed || p.Command >= CommandBeginHistory
+}
 
 // EncodeControl returns the payload of a command that State.PlanMaintenance has planned.
 func EncodeControl(command Command, operand uint64) []byte {
@@ -265,6 +271,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	}
 	if header.SetsRevision {
 		flags |= flagSetsRevision
+	}
+	if header.IsCompressed {
+		flags |= flagCompressed
 	}
 	if header.Identity.HasBatchHash {
 		flags |= flagBatchHash
@@ -324,6 +333,7 @@ func (p *Payload) Decode(data []byte) error {
 	p.Command, p.RecordCount = command, order.Uint32(data[4:])
 	p.Timestamp, p.stamp = int64(order.Uint64(data[8:])), time.Duration(order.Uint64(data[16:]))
 	p.SetsRevision = flags&flagSetsRevision != 0
+	p.IsCompressed = flags&flagCompressed != 0
 	p.hasExtendedBody = flags&flagExtendedBody != 0
 	rest := data[baseBytes:]
 	if flags&flagKey != 0 {
@@ -369,16 +379,33 @@ func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Durati
 	order.PutUint64(data[8:], uint64(unixNanos))
 	order.PutUint64(data[16:], uint64(now))
 	if p.HasKey() {
-		order.PutUint64(data[baseBytes+16:], xxh3.Hash(p.Body))
+		order.PutUint64(data[baseBytes+16:], p.hashRecords(xxh3.Hash))
 		order.PutUint32(data[baseBytes+24:], roundUpToSeconds(keyWindow))
 	}
 	if p.Identity.HasBatchHash {
-		order.PutUint64(data[len(data)-len(p.Body)-batchHashBytes:], hashBatch(p.Body))
+		order.PutUint64(data[len(data)-len(p.Body)-batchHashBytes:], p.hashBatch())
 	}
 }
 
-// hashBatch returns a hash of encoded records that is not zero.
-func hashBatch(body []byte) uint64 { return max(record.HashContents(body), 1) }
+// hashBatch returns a hash of the records that is not zero.
+func (p *Payload) hashBatch() uint64 { return max(p.hashRecords(record.HashContents), 1) }
+
+// hashRecords returns the hash of the records' uncompressed encoding, so that a retry matches however it is compressed. An
+// append with an idempotency key has no producer timestamps, so one stored hash stands for both functions.
+func (p *Payload) hashRecords(hashBody func([]byte) uint64) uint64 {
+	if !p.IsCompressed {
+		return hashBody(p.Body)
+	}
+	compressed, _ := record.DecodeCompressed(p.Body) // The node that received the append has built it.
+	return compressed.ContentHash
+}
+
+// GetBatch returns the records of an append that was stored with result.
+func (p *Payload) GetBatch(result Result) record.Batch {
+	return record.Batch{
+		Offset: result.Offset, Timestamp: result.Timestamp, RecordCount: p.RecordCount, IsCompressed: p.IsCompressed, Body: p.Body,
+	}
+}
 
 func roundUpToSeconds(duration time.Duration) uint32 {
 	return uint32((duration + time.Second - 1) / time.Second)

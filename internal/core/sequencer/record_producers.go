@@ -60,7 +60,7 @@ type storedBatch struct {
 // isRetriedBy reports whether payload has the sequence and the records of b.
 func (b *storedBatch) isRetriedBy(payload *Payload) bool {
 	return uint64(b.firstSequence) == payload.Producer.Sequence && b.lastRecordHash == payload.Identity.LastRecordHash &&
-		(b.batchHash == 0 || b.batchHash == hashBatch(payload.Body))
+		(b.batchHash == 0 || b.batchHash == payload.hashBatch())
 }
 
 // batchWindow has consecutive appends of one producer, newest first.
@@ -182,13 +182,15 @@ func (t *recordProducerTable) mayBeRepeatedBy(state *recordProducerState, payloa
 		return true
 	}
 	batches := t.listBatches(state)
-	for iterator := record.NewIterator(payload.Body); iterator.Next(); {
-		hash := HashRecord(new(iterator.Record()))
-		if slices.ContainsFunc(batches, func(batch storedBatch) bool { return batch.lastRecordHash == hash }) {
-			return true
-		}
-	}
-	return false
+	isRepeated := false
+	records := payload.GetBatch(Result{})
+	// The node that received the append has validated its records.
+	_ = records.VisitRecords(func(current *record.Stored) bool {
+		hash := HashRecord(&current.Record)
+		isRepeated = slices.ContainsFunc(batches, func(batch storedBatch) bool { return batch.lastRecordHash == hash })
+		return !isRepeated
+	})
+	return isRepeated
 }
 
 // recordResult remembers that payload was stored in term. The table then has at most maxCount producers.

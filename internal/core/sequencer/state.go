@@ -291,7 +291,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 // decideAppend checks the key before the condition, so that the retry of a conditional append that was
 // stored returns its offset.
 func (s *State) decideAppend(payload *Payload) Result {
-	if payload.RecordCount == 0 {
+	if payload.RecordCount == 0 || (payload.IsCompressed && !s.isUpgraded) {
 		return Result{Outcome: OutcomeInvalid}
 	}
 	if payload.HasKey() {

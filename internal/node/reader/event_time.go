@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"math"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -59,11 +60,11 @@ func (s *eventTimeSearch) searchView(ctx context.Context, view *shard.LogView) e
 	if len(view.Tail) == 0 {
 		s.from = s.endOffset
 	}
-	return s.reader.scanTail(ctx, view, func(stored record.Stored) bool {
-		if stored.Offset >= s.from && stored.EventTime() >= s.eventTime {
-			s.match = new(stored)
+	return s.reader.scanTail(ctx, view, s.from, math.MaxInt32, maxReadBytes, func(stored *record.Stored) bool {
+		if stored.EventTime() >= s.eventTime {
+			s.match = new(*stored)
 		}
-		s.from = max(s.from, stored.Offset+1)
+		s.from = stored.Offset + 1
 		return s.match == nil
 	})
 }

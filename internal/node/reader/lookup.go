@@ -49,14 +49,9 @@ func (reader *Reader) LookupKey(
 // searchView searches the view's tail, which is newest first, and the store if that was the tail's last page.
 func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 	for i := range view.Tail {
-		entry, batch, err := l.reader.takeBatch(ctx, view.Log, view.Tail[i:i+1])
+		found, err := l.searchEntry(ctx, view.Log, view.Tail[i:i+1])
 		if err != nil {
-			return err
-		}
-		keyQuery := record.KeyQuery{Key: l.key, Until: l.beforeOffset, MaxRecords: max(l.limit-len(l.matches), 1)}
-		found, _, err := keyQuery.AppendMatches(nil, batch, entry.Result.Offset, entry.Result.Timestamp)
-		if err != nil {
-			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
+			return fmt.Errorf("log=%d index=%d: %w", view.Log, view.Tail[i].Index, err)
 		}
 		slices.Reverse(found)
 		l.beforeOffset = view.Tail[i].Result.Offset
@@ -77,6 +72,23 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 		l.isDone = true
 	}
 	return err
+}
+
+// searchEntry returns the matches in tail[0], oldest first.
+func (l *keyLookup) searchEntry(ctx context.Context, log ids.LogID, tail []checkpoint.CommittedEntry) (found []record.Stored, err error) {
+	batch, err := l.reader.takeBatch(ctx, log, tail)
+	if err != nil {
+		return nil, err
+	}
+	keyQuery := record.KeyQuery{Key: l.key, Until: l.beforeOffset, MaxRecords: max(l.limit-len(l.matches), 1)}
+	if !batch.IsCompressed {
+		return keyQuery.AppendMatches(nil, &batch)
+	}
+	err = l.reader.readDisk(ctx, defaultReadBytes, func() (err error) {
+		found, err = keyQuery.AppendMatches(nil, &batch)
+		return err
+	})
+	return found, err
 }
 
 // addMatches adds a prefix of records, which are newest first.

@@ -77,7 +77,7 @@ func isViewOutdated(err error) bool {
 	return errors.Is(err, wal.ErrUnavailable) || errors.Is(err, store.ErrTrimmed)
 }
 
-// readDisk runs read once the read budget has room for sizeBytes.
+// readDisk runs read once the read budget has room for sizeBytes. That also bounds the concurrent decompressions.
 func (reader *Reader) readDisk(ctx context.Context, sizeBytes int, read func() error) error {
 	// However little a read asks for, it allocates the whole append that holds its first record.
 	sizeBytes = max(sizeBytes, defaultReadBytes)
@@ -209,58 +209,63 @@ func (reader *Reader) collectRecords(
 			sizeBytes += result.Records[i].EncodedSize()
 		}
 	}
-	return reader.scanTail(ctx, view, func(stored record.Stored) bool {
+	return reader.scanTail(ctx, view, result.NextOffset, request.Limit, request.MaxBytes, func(stored *record.Stored) bool {
 		if stored.Offset != view.Gaps.Skip(result.NextOffset) {
-			return stored.Offset < result.NextOffset
+			return false
 		}
 		sizeBytes += stored.EncodedSize()
 		if count := len(result.Records); count >= request.Limit || (count > 0 && sizeBytes > request.MaxBytes) {
 			return false
 		}
-		result.Records = append(result.Records, stored)
+		result.Records = append(result.Records, *stored)
 		result.NextOffset = stored.Offset + 1
-		return true
+		return len(result.Records) < request.Limit
 	})
 }
 
-// scanTail calls visit for each record of view.Tail, in order, until it returns false. It reads evicted
-// payloads from the WAL, one chunk at a time.
-func (reader *Reader) scanTail(ctx context.Context, view *shard.LogView, visit func(stored record.Stored) bool) error {
-	for i := range view.Tail {
-		entry, batch, err := reader.takeBatch(ctx, view.Log, view.Tail[i:])
-		if err != nil {
-			return err
-		}
-		iterator := record.NewIterator(batch)
-		for offset := entry.Result.Offset; iterator.Next(); offset++ {
-			if !visit(record.Stored{Record: iterator.Record(), Offset: offset, Timestamp: entry.Result.Timestamp}) {
-				return nil
+// scanTail calls visit for each record of view.Tail from offset from on, in order, until it returns false. It reads evicted
+// payloads from the WAL, one chunk at a time, and decompresses about maxRecords and maxBytes at a time.
+func (reader *Reader) scanTail(
+	ctx context.Context, view *shard.LogView, from uint64, maxRecords, maxBytes int, visit func(stored *record.Stored) bool,
+) error {
+	needsMore := true
+	for i := 0; i < len(view.Tail) && needsMore; i++ {
+		batch, err := reader.takeBatch(ctx, view.Log, view.Tail[i:])
+		for err == nil && needsMore && from < batch.EndOffset() {
+			part := batch
+			if batch.IsCompressed {
+				err = reader.readDisk(ctx, maxBytes, func() (err error) {
+					part, err = batch.CopyRecords(from, maxRecords, maxBytes)
+					return err
+				})
 			}
+			if err == nil {
+				err = part.VisitRecords(func(stored *record.Stored) bool {
+					needsMore = stored.Offset < from || visit(stored)
+					return needsMore
+				})
+			}
+			from = part.EndOffset()
 		}
-		if err := iterator.Err(); err != nil {
-			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
+		if err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.Log, view.Tail[i].Index, err)
 		}
 	}
 	return nil
 }
 
-// takeBatch returns tail[0] and its records, and drops the reference of tail to them. If they are evicted, it also loads
+// takeBatch returns the records of tail[0], and drops the reference of tail to them. If they are evicted, it also loads
 // the payloads of some later entries.
-func (reader *Reader) takeBatch(
-	ctx context.Context, log ids.LogID, tail []checkpoint.CommittedEntry,
-) (entry checkpoint.CommittedEntry, batch []byte, err error) {
+func (reader *Reader) takeBatch(ctx context.Context, log ids.LogID, tail []checkpoint.CommittedEntry) (record.Batch, error) {
 	if tail[0].IsEvicted() {
 		if err := reader.readDisk(ctx, defaultReadBytes, func() error { return reader.loadPayloads(log, tail) }); err != nil {
-			return entry, nil, err
+			return record.Batch{}, err
 		}
 	}
-	entry = tail[0]
-	tail[0].Data = nil
 	var payload sequencer.Payload
-	if err := payload.Decode(entry.Data); err != nil {
-		return entry, nil, fmt.Errorf("log=%d index=%d: %w", log, entry.Index, err)
-	}
-	return entry, payload.Body, nil
+	err := payload.Decode(tail[0].Data)
+	tail[0].Data = nil
+	return payload.GetBatch(tail[0].Result), err
 }
 
 // loadPayloads fills in the payloads of a non-empty prefix of tail.

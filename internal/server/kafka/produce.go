@@ -215,18 +215,21 @@ func checkProduceRequest(request *kmsg.ProduceRequest) error {
 func (s *Server) queueAppend(
 	ctx context.Context, state *catalog.State, queue *appendQueue, request node.Append, data []byte,
 ) error {
-	var decompressor *batch.Decompressor
+	var workspace *batch.Workspace
 	if batch.IsCompressed(data) {
 		select {
-		case decompressor = <-s.decompressors:
-			defer func() { s.decompressors <- decompressor }()
+		case workspace = <-s.workspaces:
+			defer func() { s.workspaces <- workspace }()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	parsed := &queue.batches[queue.count]
-	options := batch.Options{MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log))}
-	if err := parsed.Parse(data, options, decompressor); err != nil {
+	options := batch.Options{
+		MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log)),
+		KeepsCompression: state.ClusterVersion() >= ids.ClusterVersion4,
+	}
+	if err := parsed.Parse(data, options, workspace); err != nil {
 		return err
 	}
 	if err := checkTimestamps(state.ClusterVersion(), &parsed.Header().Identity, queue.call.startTime); err != nil {
@@ -240,7 +243,7 @@ func (s *Server) queueAppend(
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++
-	if decompressor != nil || queue.count == maxSubmittedAppends {
+	if workspace != nil || queue.count == maxSubmittedAppends {
 		queue.submit()
 	}
 	return nil

@@ -50,8 +50,8 @@ type Server struct {
 	groups *group.Service
 	// admin needs a context from call.addToken.
 	admin weirv1.AdminServiceClient
-	// decompressors holds those that are not in use.
-	decompressors chan *batch.Decompressor
+	// workspaces holds those that are not in use.
+	workspaces chan *batch.Workspace
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
 	admission     admissionQueues
@@ -65,16 +65,16 @@ func New(config Config) *Server {
 	decompressorCount := min(max(config.BufferBytes/bufferBytesPerDecompressor, 1), maxDecompressors)
 	admission := newAdmissionQueues(config.BufferBytes)
 	s := &Server{
-		config:        config,
-		groups:        newGroupService(config, admission.cursorMetadata),
-		admin:         weirv1.NewAdminServiceClient(config.Gateway.Services),
-		decompressors: make(chan *batch.Decompressor, decompressorCount),
-		admission:     admission,
-		warnings:      rate.Sometimes{Interval: 10 * time.Second},
+		config:     config,
+		groups:     newGroupService(config, admission.cursorMetadata),
+		admin:      weirv1.NewAdminServiceClient(config.Gateway.Services),
+		workspaces: make(chan *batch.Workspace, decompressorCount),
+		admission:  admission,
+		warnings:   rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))
 	for range decompressorCount {
-		s.decompressors <- new(batch.Decompressor)
+		s.workspaces <- new(batch.Workspace)
 	}
 	return s
 }

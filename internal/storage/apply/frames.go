@@ -30,7 +30,9 @@ func (s *State) appendFrames(frames []byte, log ids.LogID, result *sequencer.Res
 func (s *State) appendRecordsFrame(
 	frames []byte, result *sequencer.Result, effect *sequencer.Effect, progress store.Progress,
 ) []byte {
-	batch := store.Batch{Timestamp: result.Timestamp, RecordCount: result.RecordCount, Records: effect.Records}
+	batch := store.Batch{
+		Timestamp: result.Timestamp, RecordCount: result.RecordCount, Records: effect.Records, IsCompressed: effect.IsCompressed,
+	}
 	var annotation [sequencer.EncodedKeyBytes]byte
 	if effect.HasKey {
 		if !s.Sequencer.IsKeyRecent(&s.LastKey) {

@@ -163,7 +163,7 @@ func TestFrameEncodingIsStable(t *testing.T) {
 }
 
 func TestUnknownFrameVersion(t *testing.T) {
-	for fieldIndex, value := range map[int]byte{40: formatVersion + 1, 41: byte(kindSeal + 1)} {
+	for fieldIndex, value := range map[int]byte{40: formatVersion + 1, 41: byte(kindCompressedRecords + 1)} {
 		frames, _ := AppendRecordsFrame(nil, Position{}, Batch{RecordCount: 1}, Progress{})
 		frames[fieldIndex] = value
 		binary.LittleEndian.PutUint64(frames, xxh3.Hash(frames[8:]))

@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/record"
 )
 
 // docs/storage-format.md has the byte layout of both frame versions. A frame's hash covers its previousHash, so it is both
@@ -23,13 +25,14 @@ const (
 	MaxAnnotationSize = 255
 )
 
-// frameKind says what the body of a frame is. Kind 4 is reserved for a compressed batch.
+// frameKind says what the body of a frame is.
 type frameKind uint8
 
 const (
 	kindRecords frameKind = 1 + iota
 	kindHeader
 	kindSeal
+	kindCompressedRecords
 )
 
 // frame is the bytes of exactly one frame, without a mask.
@@ -66,12 +69,17 @@ func (f frame) bodyStart() int {
 	return version2HeaderSize + int(binary.LittleEndian.Uint16(f[42:]))
 }
 
-// records is empty for a header or a seal.
-func (f frame) records() []byte {
-	if f.kind() != kindRecords {
-		return nil
+func (f frame) hasRecords() bool { return f.kind() == kindRecords || f.kind() == kindCompressedRecords }
+
+// batch has no body for a header or a seal.
+func (f frame) batch() record.Batch {
+	batch := record.Batch{Offset: f.offset(), Timestamp: f.timestamp()}
+	if f.hasRecords() {
+		batch.RecordCount = f.recordCount()
+		batch.IsCompressed = f.kind() == kindCompressedRecords
+		batch.Body = f.body()
 	}
-	return f.body()
+	return batch
 }
 
 // endOffset returns the offset after those that f occupies.
@@ -126,7 +134,7 @@ func (f frame) verifyChecksum() error {
 		return fmt.Errorf("%w: frame checksum mismatch", ErrCorrupt)
 	case f.version() < frameVersion1 || f.version() > formatVersion:
 		return fmt.Errorf("%w: frame has version %d, expected at most %d", ErrVersion, f.version(), formatVersion)
-	case f.kind() < kindRecords || f.kind() > kindSeal || len(f.annotation()) > MaxAnnotationSize:
+	case f.kind() < kindRecords || f.kind() > kindCompressedRecords || len(f.annotation()) > MaxAnnotationSize:
 		return fmt.Errorf("%w: frame has kind=%d annotationSize=%d", ErrVersion, f.kind(), len(f.annotation()))
 	case !f.isVersion1() && xxh3.Hash(f.body()) != binary.LittleEndian.Uint64(f[48:]):
 		return fmt.Errorf("%w: frame body checksum mismatch", ErrCorrupt)
@@ -138,7 +146,7 @@ func (f frame) verifyChecksum() error {
 }
 
 func (f frame) hasValidCounts() bool {
-	if f.kind() == kindRecords {
+	if f.hasRecords() {
 		return f.recordCount() > 0 && f.endOffset() > f.offset() && f.endOffset()-f.offset() >= uint64(f.recordCount())
 	}
 	return f.recordCount() == 0 && f.endOffset() == f.offset() &&
@@ -150,7 +158,7 @@ func (f frame) verify(start Position) error {
 	if err := f.verifyChecksum(); err != nil {
 		return fmt.Errorf("stream byte %d: %w", start.Byte, err)
 	}
-	hasValidOffset := f.offset() == start.Offset || (f.offset() > start.Offset && !f.isVersion1() && f.kind() == kindRecords)
+	hasValidOffset := f.offset() == start.Offset || (f.offset() > start.Offset && !f.isVersion1() && f.hasRecords())
 	if f.previousHash() != start.Hash || !hasValidOffset || f.timestamp() < start.Timestamp {
 		return fmt.Errorf("%w: frame with offset=%d previousHash=%x does not continue position %+v",
 			ErrCorrupt, f.offset(), f.previousHash(), start)

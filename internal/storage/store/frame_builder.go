@@ -29,6 +29,8 @@ type Batch struct {
 
 	// Offset is that of the first record if it exceeds the end of the stream, which leaves a gap. Version 1 has no gaps.
 	Offset uint64
+	// IsCompressed means that Records is a record.Compressed. Version 1 has no such frames.
+	IsCompressed bool
 	// BodyHash is 0, or xxh3.Hash(Records) if the caller has it. Version 1 ignores it.
 	BodyHash uint64
 }
@@ -66,8 +68,8 @@ func (b *Batch) checkValid(start Position) {
 // AppendFrame appends the frame of version 1 that holds batch at position start to buffer, and returns the frame's end.
 func AppendFrame(buffer []byte, start Position, batch Batch) ([]byte, Position) {
 	batch.checkValid(start)
-	if batch.Offset > start.Offset {
-		panic(fmt.Sprintf("gap before a frame of version 1: offset=%d start=%+v", batch.Offset, start))
+	if batch.Offset > start.Offset || batch.IsCompressed {
+		panic(fmt.Sprintf("invalid frame of version 1: offset=%d isCompressed=%t start=%+v", batch.Offset, batch.IsCompressed, start))
 	}
 	index := len(buffer)
 	buffer = appendSharedFields(buffer, start, &batch, frameHeaderSize)
@@ -77,7 +79,11 @@ func AppendFrame(buffer []byte, start Position, batch Batch) ([]byte, Position) 
 // AppendRecordsFrame is AppendFrame for version 2.
 func AppendRecordsFrame(buffer []byte, start Position, batch Batch, progress Progress) ([]byte, Position) {
 	batch.checkValid(start)
-	return appendVersion2Frame(buffer, start, kindRecords, &batch, progress)
+	kind := kindRecords
+	if batch.IsCompressed {
+		kind = kindCompressedRecords
+	}
+	return appendVersion2Frame(buffer, start, kind, &batch, progress)
 }
 
 // AppendHeaderFrame appends the frame that begins the segment id, at id.Start.

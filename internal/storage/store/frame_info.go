@@ -26,7 +26,7 @@ func (c Chunk) VisitFrames(visit func(FrameInfo) bool) (end Position, err error)
 		}
 		info := FrameInfo{
 			Start: start, End: f.end(start), FirstOffset: f.offset(), Annotation: f.annotation(), Progress: f.progress(),
-			IsVersion1: f.isVersion1(), HasRecords: f.kind() == kindRecords, IsSeal: f.kind() == kindSeal,
+			IsVersion1: f.isVersion1(), HasRecords: f.hasRecords(), IsSeal: f.kind() == kindSeal,
 		}
 		if !info.HasRecords {
 			info.Segment = f.decodeSegmentID()

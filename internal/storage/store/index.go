@@ -30,7 +30,7 @@ type keyEntry uint64
 // keyOffsetModulus is exceeded only by a segment that a repair has written in place of many missing ones.
 const keyOffsetModulus = 1 << 32
 
-func hashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
+func hashKey(key []byte) uint32 { return record.HashKey(key) }
 
 func (k keyEntry) keyHash() uint32    { return uint32(k >> 32) }
 func (k keyEntry) fileOffset() uint64 { return uint64(uint32(k)) }
@@ -106,12 +106,11 @@ func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame
 	}
 	x.end = f.end(start)
 	x.hasVersion2 = !f.isVersion1()
-	for records := record.NewIterator(f.records()); records.Next(); {
-		x.lastSummary.maxEventTime = max(x.lastSummary.maxEventTime, records.EventTime(x.end.Timestamp))
-		if key := records.Key(); len(key) > 0 {
-			x.keys = append(x.keys, keyEntry(hashKey(key))<<32|keyEntry((start.Byte-segmentByte)%keyOffsetModulus))
-		}
-	}
+	batch := f.batch()
+	maxEventTime := batch.Summarize(func(keyHash uint32) {
+		x.keys = append(x.keys, keyEntry(keyHash)<<32|keyEntry((start.Byte-segmentByte)%keyOffsetModulus))
+	})
+	x.lastSummary.maxEventTime = max(x.lastSummary.maxEventTime, maxEventTime)
 	if annotation := f.annotation(); len(annotation) > 0 {
 		x.annotations = appendAnnotation(x.annotations, f.offset(), annotation)
 	}

@@ -214,9 +214,8 @@ func (r frameRun) readMatches(query record.KeyQuery) (found []record.Stored, err
 		if _, isCandidate := slices.BinarySearch(r.candidates, start.Byte); !isCandidate {
 			return start.Byte < lastByte
 		}
-		var recordCount int
-		found, recordCount, recordErr = query.AppendMatches(found, f.records(), f.offset(), f.timestamp())
-		recordErr = f.checkRecordCount(uint64(recordCount), recordErr)
+		found, recordErr = query.AppendMatches(found, new(f.batch()))
+		recordErr = f.explainDecodingError(recordErr)
 		found = found[max(len(found)-query.MaxRecords, 0):]
 		return recordErr == nil && start.Byte < lastByte
 	})

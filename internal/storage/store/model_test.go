@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/record/recordtest"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -92,6 +93,7 @@ func (m *model) addBatch(batch Batch, nonce uint64) {
 	}
 }
 
+// extend compresses some batches of version 2 if seed is even.
 func (m *model) extend(seed uint64, frameCount int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range frameCount {
@@ -114,7 +116,18 @@ func (m *model) extend(seed uint64, frameCount int) {
 			batch.Annotation = binary.LittleEndian.AppendUint64(nil, start.Offset)
 			m.annotations = append(m.annotations, batch.Annotation)
 		}
+		if len(m.positions) > m.upgradeIndex && seed%2 == 0 && batch.Timestamp%2 == 0 {
+			maybeCompress(&batch)
+		}
 		m.addBatch(batch, seed)
+	}
+}
+
+// maybeCompress compresses batch unless only some of its records have a producer's timestamp.
+func maybeCompress(batch *Batch) {
+	records, _ := record.DecodeBatch(batch.Records)
+	if !slices.ContainsFunc(records, func(r record.Record) bool { return r.HasProducerTime != records[0].HasProducerTime }) {
+		batch.Records, batch.IsCompressed = recordtest.Compress(records), true
 	}
 }
 

@@ -23,7 +23,7 @@ func (s *Store) visitLocalOffsetGaps(extent Extent, visit func(start, end uint64
 		}
 		if v.salt.hasVersion2() && mayPrecedeGap(position) {
 			err = s.scanIntactFrames(position, v.end, func(start Position, f frame) bool {
-				if f.kind() == kindRecords && f.offset() > start.Offset {
+				if f.hasRecords() && f.offset() > start.Offset {
 					visit(start.Offset, f.offset())
 				}
 				return mayPrecedeGap(f.end(start))

@@ -50,27 +50,39 @@ func (c *collector) add(r record.Stored) {
 }
 
 // addFrame adds the records of f that are selected and fit.
-func (c *collector) addFrame(f frame) error {
-	records := record.NewIterator(f.records())
-	offset := f.offset()
-	timestamp := f.timestamp()
+func (c *collector) addFrame(f frame) (err error) {
+	batch := f.batch()
+	if batch.IsCompressed {
+		if batch.EndOffset() <= c.From {
+			return nil
+		}
+		batch, err = batch.CopyRecords(c.From, c.MaxRecords-len(c.records), c.MaxBytes-c.size)
+		if err != nil {
+			return f.explainDecodingError(err)
+		}
+	}
+	records := record.NewIterator(batch.Body)
+	offset := batch.Offset
 	for remainingBytes := records.RemainingBytes(); records.Next(); offset, remainingBytes = offset+1, records.RemainingBytes() {
 		if c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
 			c.records = append(c.records, record.Stored{})
 			added := &c.records[len(c.records)-1]
 			added.Offset = offset
-			added.Timestamp = timestamp
+			added.Timestamp = batch.Timestamp
 			records.LoadRecord(&added.Record)
 		}
 	}
-	return f.checkRecordCount(offset-f.offset(), records.Err())
+	err = records.Err()
+	if err == nil && offset != batch.EndOffset() {
+		err = fmt.Errorf("it has %d records, expected %d", offset-batch.Offset, batch.RecordCount)
+	}
+	return f.explainDecodingError(err)
 }
 
-// checkRecordCount judges an iteration over the records of f that ended with decodingErr after count records.
-func (f frame) checkRecordCount(count uint64, decodingErr error) error {
-	if decodingErr != nil || count != uint64(f.recordCount()) {
-		return fmt.Errorf("%w: frame at offset %d has %d valid records, expected %d",
-			ErrCorrupt, f.offset(), count, f.recordCount())
+// explainDecodingError returns nil if err, the result of decoding the records of f, is nil.
+func (f frame) explainDecodingError(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: frame at offset %d: %w", ErrCorrupt, f.offset(), err)
 	}
 	return nil
 }

@@ -232,17 +232,19 @@ func (v view) findEventTime(eventTime int64, firstOffset uint64) (offset uint64,
 // scanEventTime passes only damage that has no record from firstOffset on.
 func (v view) scanEventTime(from Position, endByte uint64, eventTime int64, firstOffset uint64) (offset uint64, found bool, err error) {
 	canSkip := func(h hole) bool { return !h.hasRecordsFrom(firstOffset) }
+	var recordErr error
 	_, err = v.scanAroundHoles(from, endByte, canSkip, func(_ Position, f frame) bool {
-		offset = f.offset()
-		for records := record.NewIterator(f.records()); records.Next(); offset++ {
-			found = offset >= firstOffset && records.EventTime(f.timestamp()) >= eventTime
-			if found {
-				break
-			}
+		batch := f.batch()
+		if batch.EndOffset() <= firstOffset || batch.Summarize(func(uint32) {}) < eventTime {
+			return true
 		}
-		return !found
+		recordErr = f.explainDecodingError(batch.VisitRecords(func(current *record.Stored) bool {
+			offset, found = current.Offset, current.Offset >= firstOffset && current.EventTime() >= eventTime
+			return !found
+		}))
+		return !found && recordErr == nil
 	})
-	return offset, found, err
+	return offset, found, errors.Join(recordErr, err)
 }
 
 // ListOffsetPositions returns the retained frame boundaries up to limit whose Offset is offset, in stream order. A seal and

@@ -60,7 +60,7 @@ func (s *Store) DescribeEnd() (StreamEnd, error) {
 	first := local[slices.IndexFunc(local, func(current Extent) bool { return current.Start != current.End })]
 	err := s.scanIntactFrames(first.Start, first.End, func(start Position, f frame) bool {
 		totalBytes := f.progress().TotalBytes
-		description.FirstTotalBytes = totalBytes - min(totalBytes, uint64(len(f.records()))+start.Byte-extent.Start.Byte)
+		description.FirstTotalBytes = totalBytes - min(totalBytes, uint64(len(f.batch().Body))+start.Byte-extent.Start.Byte)
 		return false
 	})
 	return description, err
@@ -73,7 +73,7 @@ func (s *Store) describeSegmentEnd(segment Extent) (description StreamEnd, recor
 		description.HasProgress, description.Progress = true, f.progress()
 		description.IsSegmentOpen = f.kind() != kindSeal
 		switch f.kind() {
-		case kindRecords:
+		case kindRecords, kindCompressedRecords:
 			recordsEnd = f.end(start)
 		case kindHeader:
 			description.Segment = f.decodeSegmentID()

@@ -62,7 +62,7 @@ func (s *scenario) startClients(seed uint64) (stopClients func()) {
 		calls.Go(func() { c.pollBrokers(ctx, host) })
 		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
 	}
-	repeatCall(appendInterval, s.newKafkaPublisher(ctx, clientHosts[0], &calls))
+	repeatCall(appendInterval, s.newKafkaPublisher(ctx, seed, clientHosts[0], &calls))
 	return func() {
 		cancel()
 		calls.Wait()

@@ -14,10 +14,17 @@ import (
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 
+var codecs = []kgo.CompressionCodec{kgo.SnappyCompression(), kgo.ZstdCompression(), kgo.Lz4Compression(), kgo.GzipCompression()}
+
+// compressibleHeaders make a log store the batch compressed. The logs with a size limit get none, because its
+// check relies on maxRecordBytes.
+var compressibleHeaders = []kgo.RecordHeader{{Key: "padding", Value: make([]byte, 300)}}
+
 // newKafkaClient returns a client that is closed when ctx ends.
-func (s *scenario) newKafkaClient(ctx context.Context, host string) *kgo.Client {
+func (s *scenario) newKafkaClient(ctx context.Context, host string, codec kgo.CompressionCodec) *kgo.Client {
 	created := s.NewKafkaClient(host, kgo.ProducerLinger(0), kgo.MetadataMinAge(100*time.Millisecond),
 		kgo.ProduceRequestTimeout(requestTimeout), kgo.RequestTimeoutOverhead(requestTimeout),
+		kgo.ProducerBatchCompression(codec),
 		kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }))
 	context.AfterFunc(ctx, created.Close)
 	return created
@@ -25,8 +32,8 @@ func (s *scenario) newKafkaClient(ctx context.Context, host string) *kgo.Client 
 
 // newKafkaPublisher returns a call that produces a burst of pipelined records with franz-go's idempotent producer. The
 // producer retries each until ctx ends.
-func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sync.WaitGroup) func(*rand.Rand) {
-	producer := s.newKafkaClient(ctx, host)
+func (s *scenario) newKafkaPublisher(ctx context.Context, seed uint64, host string, calls *sync.WaitGroup) func(*rand.Rand) {
+	producer := s.newKafkaClient(ctx, host, codecs[seed%uint64(len(codecs))])
 	writer := s.history.AddWriter(valueBytes, true)
 	hasProducerID := false
 	return func(random *rand.Rand) {
@@ -41,6 +48,9 @@ func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sy
 		for range 1 + random.IntN(maxBurstLength) {
 			operation, content := s.beginAppend(writer, log)
 			record := &kgo.Record{Topic: log.name, Key: content.Key, Value: content.Value}
+			if log.hasAgeLimit() {
+				record.Headers = compressibleHeaders
+			}
 			calls.Add(1)
 			producer.TryProduce(context.Background(), record, func(_ *kgo.Record, err error) {
 				defer calls.Done()
@@ -58,7 +68,7 @@ func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sy
 // pollBrokers reads the log from one node after another until ctx ends. It stays with a node for as long as that
 // answers as the leader, so it reaches a deposed one.
 func (c *consumer) pollBrokers(ctx context.Context, host string) {
-	brokers := c.newKafkaClient(ctx, host).SeedBrokers()
+	brokers := c.newKafkaClient(ctx, host, kgo.NoCompression()).SeedBrokers()
 	for index := 0; timer.Wait(ctx, readInterval); {
 		endOffset, isLeader := c.listEndOffset(ctx, brokers[index])
 		if isLeader {
@@ -98,7 +108,7 @@ func (c *consumer) fetchRecords(ctx context.Context, broker *kgo.Broker, offset 
 		return
 	}
 	fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset},
-		&response.Topics[0].Partitions[0], nil, nil)
+		&response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
 	c.requireKnownError(fetched.Err)
 	var records []client.StoredRecord
 	for _, record := range fetched.Records {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -21,8 +22,14 @@ const testLimitBytes = 64 << 10
 
 var testOptions = Options{MaxBytes: testLimitBytes, KeepsProducerTimes: true}
 
+var compressionOptions = Options{MaxBytes: testLimitBytes, KeepsProducerTimes: true, KeepsCompression: true}
+
+func appendRecord(output []byte, source *record.Record, offsetDelta int32, timestampDelta int64) []byte {
+	return record.AppendKafkaRecord(output, source, record.KafkaDeltas{Offset: offsetDelta, Timestamp: timestampDelta})
+}
+
 // wrapRecords returns a batch with a valid length and checksum.
-func wrapRecords(selected codec, count int32, records []byte) []byte {
+func wrapRecords(selected record.Codec, count int32, records []byte) []byte {
 	envelope := kmsg.RecordBatch{
 		Magic: magic, Attributes: int16(selected), ProducerID: -1, FirstTimestamp: 1_700_000_000_000,
 		NumRecords: count, LastOffsetDelta: count - 1, Records: records,
@@ -34,16 +41,16 @@ func wrapRecords(selected codec, count int32, records []byte) []byte {
 }
 
 // visitEncodings calls visit with records in each compression, and in the snappy framing of Java's producer.
-func visitEncodings(t testing.TB, records []byte, visit func(codec, []byte)) {
+func visitEncodings(t testing.TB, records []byte, visit func(record.Codec, []byte)) {
 	visit(0, records)
-	visit(codecSnappy, xerial.Encode(nil, records))
+	visit(record.CodecSnappy, xerial.Encode(nil, records))
 	for _, option := range []kgo.CompressionCodec{
 		kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
 	} {
 		compressor, err := kgo.DefaultCompressor(option)
 		require.NoError(t, err)
 		compressed, selected := compressor.Compress(new(bytes.Buffer), records)
-		visit(codec(selected), compressed)
+		visit(record.Codec(selected), compressed)
 	}
 }
 
@@ -52,11 +59,11 @@ func TestLimitAppliesToTheDecompressedSize(t *testing.T) {
 		testLimitBytes - 20: nil, testLimitBytes: kerr.MessageTooLarge, 64 << 20: kerr.MessageTooLarge,
 	} {
 		records := appendRecord(nil, &record.Record{Value: make([]byte, valueBytes)}, 0, 0)
-		visitEncodings(t, records, func(selected codec, encoded []byte) {
+		visitEncodings(t, records, func(selected record.Codec, encoded []byte) {
 			data := wrapRecords(selected, 1, encoded)
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			err := new(Batch).Parse(data, testOptions, new(Decompressor))
+			err := new(Batch).Parse(data, testOptions, new(Workspace))
 			runtime.ReadMemStats(&after)
 			require.ErrorIs(t, err, expected, "codec=%d valueBytes=%d", selected, valueBytes)
 			require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(20<<20), "codec=%d", selected)
@@ -64,24 +71,78 @@ func TestLimitAppliesToTheDecompressedSize(t *testing.T) {
 	}
 }
 
+func TestKeptBatchHasLimitsOnItsSizeItsExpansionAndEachRecord(t *testing.T) {
+	randomValue := make([]byte, 1000)
+	random := rand.NewChaCha8([32]byte{})
+	for name, testCase := range map[string]struct {
+		recordCount, valueBytes int
+		isRandom                bool
+		expected                error
+	}{
+		"below all":      {recordCount: 500, valueBytes: 1000},
+		"expansion":      {recordCount: 530, valueBytes: 1000, expected: kerr.MessageTooLarge},
+		"huge expansion": {recordCount: 1, valueBytes: 64 << 20, expected: kerr.MessageTooLarge},
+		"record":         {recordCount: 1, valueBytes: testLimitBytes, expected: kerr.MessageTooLarge},
+		"size":           {recordCount: 70, valueBytes: 1000, isRandom: true, expected: kerr.MessageTooLarge},
+	} {
+		var records []byte
+		for index := range testCase.recordCount {
+			_, _ = random.Read(randomValue)
+			value := randomValue
+			if !testCase.isRandom {
+				value = make([]byte, testCase.valueBytes)
+			}
+			records = appendRecord(records, &record.Record{Value: value}, int32(index), 0)
+		}
+		visitEncodings(t, records, func(selected record.Codec, encoded []byte) {
+			if selected != 0 {
+				err := new(Batch).Parse(wrapRecords(selected, int32(testCase.recordCount), encoded), compressionOptions, new(Workspace))
+				require.ErrorIs(t, err, testCase.expected, "case=%s codec=%d", name, selected)
+			}
+		})
+	}
+}
+
+func TestBatchIsKeptOnlyIfThatSavesBytesAndConsumersCanReadIt(t *testing.T) {
+	large := &record.Record{Value: make([]byte, 1000)}
+	for name, records := range map[string][]byte{
+		"kept":            appendRecord(appendRecord(nil, large, 0, 0), large, 1, -5),
+		"small":           appendRecord(appendRecord(nil, &record.Record{}, 0, 0), &record.Record{}, 1, 0),
+		"offset delta":    appendRecord(appendRecord(nil, large, 0, 0), large, 0, 0),
+		"timestamp delta": appendRecord(appendRecord(nil, large, 0, 0), large, 1, 1<<50),
+	} {
+		visitEncodings(t, records, func(selected record.Codec, encoded []byte) {
+			var parsed Batch
+			require.NoError(t, parsed.Parse(wrapRecords(selected, 2, encoded), compressionOptions, new(Workspace)))
+			require.Equal(t, name == "kept" && selected != 0, parsed.Header().IsCompressed, "case=%s codec=%d", name, selected)
+		})
+	}
+}
+
 // FuzzParse requires that an accepted batch has its declared size, and is the same after a fetch.
 func FuzzParse(f *testing.F) {
-	seed := record.Record{HasEmptyKey: true, Value: bytes.Repeat([]byte("value"), 20)}
+	seed := record.Record{HasEmptyKey: true, Value: bytes.Repeat([]byte("value"), 100)}
 	seed.Headers.Add("a", nil)
 	seed.Headers.AddNull("")
 	records := appendRecord(appendRecord(nil, &seed, 0, 0), &record.Record{Key: []byte("k"), HasNullValue: true}, 1, -7)
-	visitEncodings(f, records, func(selected codec, encoded []byte) { f.Add(uint8(selected), int32(2), encoded) })
+	visitEncodings(f, records, func(selected record.Codec, encoded []byte) { f.Add(uint8(selected), int32(2), encoded) })
 	f.Add(uint8(0), int32(2), wrapRecords(0, 2, records))
-	var decompressor Decompressor
+	var workspace Workspace
 	f.Fuzz(func(t *testing.T, selected uint8, count int32, data []byte) {
 		var parsed Batch
-		_ = parsed.Parse(data, testOptions, &decompressor) // It must not panic.
-		if err := parsed.Parse(wrapRecords(codec(selected), count, data), testOptions, &decompressor); err != nil {
+		_ = parsed.Parse(data, testOptions, &workspace) // It must not panic.
+		if err := parsed.Parse(wrapRecords(record.Codec(selected), count, data), testOptions, &workspace); err != nil {
 			require.ErrorAs(t, err, new(*kerr.Error))
 			return
 		}
 		converted := parsed.AppendRecords(nil)
 		require.Len(t, converted, parsed.EncodedSize())
+		require.NoError(t, parsed.Parse(wrapRecords(record.Codec(selected), count, data), compressionOptions, &workspace))
+		kept := record.Batch{RecordCount: uint32(count), IsCompressed: parsed.Header().IsCompressed, Body: parsed.AppendRecords(nil)}
+		require.Len(t, kept.Body, parsed.EncodedSize())
+		expanded, err := kept.CopyRecords(0, math.MaxInt32, math.MaxInt32)
+		require.NoError(t, err)
+		require.Equal(t, converted, expanded.Body)
 		decoded, err := record.DecodeBatch(converted)
 		require.NoError(t, err)
 		require.Len(t, decoded, int(count))
@@ -106,7 +167,7 @@ func requireRoundTrip(t *testing.T, expected []record.Stored) (batchCount int) {
 		var parsed Batch
 		require.NoError(t, parsed.Parse(output[:sizeBytes], Options{MaxBytes: 2 * testLimitBytes, KeepsProducerTimes: true}, nil))
 		converted := parsed.AppendRecords(nil)
-		require.Equal(t, envelope.MaxTimestamp, record.FindMaxEventTime(converted, envelope.FirstTimestamp*1e6))
+		require.Equal(t, envelope.MaxTimestamp, (&record.Batch{Timestamp: envelope.FirstTimestamp * 1e6, Body: converted}).Summarize(func(uint32) {}))
 		decoded, err := record.DecodeBatch(converted)
 		require.NoError(t, err)
 		for index, source := range decoded {

@@ -3,10 +3,8 @@ package batch
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/internal/record"
@@ -31,14 +29,17 @@ func AppendBatches(output []byte, records []record.Stored, leaderEpoch int32) []
 }
 
 // canShareBatch reports whether later can have offsetDelta in the batch that starts with first. A batch has one type of
-// timestamp, and one log append time. Some clients convert a timestamp delta to nanoseconds, so it must be small.
+// timestamp, and one log append time.
 func canShareBatch(first, later *record.Stored, offsetDelta int) bool {
 	if later.Offset-first.Offset != uint64(offsetDelta) || later.HasProducerTime != first.HasProducerTime {
 		return false
 	}
 	timestampDelta := later.EventTime() - first.EventTime()
-	return timestampDelta == 0 || (first.HasProducerTime && timestampDelta == int64(int32(timestampDelta)))
+	return timestampDelta == 0 || (first.HasProducerTime && isSmallDelta(timestampDelta))
 }
+
+// isSmallDelta reports whether the clients that convert timestampDelta to nanoseconds can do so.
+func isSmallDelta(timestampDelta int64) bool { return timestampDelta == int64(int32(timestampDelta)) }
 
 func appendBatch(output []byte, records []record.Stored, leaderEpoch int32) []byte {
 	start := len(output)
@@ -57,7 +58,7 @@ func appendBatch(output []byte, records []record.Stored, leaderEpoch int32) []by
 	}
 	output = envelope.AppendTo(output)
 	for index := range records {
-		output = appendRecord(output, &records[index].Record, int32(index), records[index].EventTime()-baseTimestamp)
+		output = record.AppendKafkaRecord(output, &records[index].Record, computeDeltas(&records[0], &records[index]))
 	}
 	encoded := output[start:]
 	binary.BigEndian.PutUint32(encoded[lengthPosition:], uint32(len(encoded)-lengthEndPosition))
@@ -75,8 +76,7 @@ func CountFittingRecords(records []record.Stored, maxBytes int) int {
 			maxBytes -= batchHeaderBytes
 			firstIndex = index
 		}
-		sizeBytes := computeRecordSize(&current.Record, int32(index-firstIndex), current.EventTime()-records[firstIndex].EventTime())
-		maxBytes -= kbin.VarintLen(int32(sizeBytes)) + sizeBytes
+		maxBytes -= record.MeasureKafkaRecord(&current.Record, computeDeltas(&records[firstIndex], current))
 		if maxBytes < 0 {
 			return index
 		}
@@ -84,45 +84,6 @@ func CountFittingRecords(records []record.Stored, maxBytes int) int {
 	return len(records)
 }
 
-// recordAttributes are unused.
-const recordAttributes = "\x00"
-
-// computeRecordSize returns the encoded size of source without its length prefix.
-func computeRecordSize(source *record.Record, offsetDelta int32, timestampDelta int64) int {
-	sizeBytes := len(recordAttributes) + kbin.VarlongLen(timestampDelta) + kbin.VarintLen(offsetDelta) +
-		computeFieldSize(source.Key) + computeFieldSize(source.Value) + kbin.VarintLen(int32(source.Headers.Count()))
-	for name, value := range source.Headers.All() {
-		sizeBytes += computeFieldSize(name) + computeFieldSize(value)
-	}
-	return sizeBytes
+func computeDeltas(first, later *record.Stored) record.KafkaDeltas {
+	return record.KafkaDeltas{Offset: int32(later.Offset - first.Offset), Timestamp: later.EventTime() - first.EventTime()}
 }
-
-func appendRecord(output []byte, source *record.Record, offsetDelta int32, timestampDelta int64) []byte {
-	key := makeNullable(source.Key, !source.HasEmptyKey)
-	value := makeNullable(source.Value, source.HasNullValue)
-	headerCount := int32(source.Headers.Count())
-	sizeBytes := computeRecordSize(source, offsetDelta, timestampDelta)
-	output = slices.Grow(kbin.AppendVarint(output, int32(sizeBytes)), sizeBytes)
-	output = kbin.AppendVarint(kbin.AppendVarlong(append(output, recordAttributes...), timestampDelta), offsetDelta)
-	output = kbin.AppendVarintBytes(kbin.AppendVarintBytes(output, key), value)
-	output = kbin.AppendVarint(output, headerCount)
-	for name, value := range source.Headers.All() {
-		output = kbin.AppendVarintBytes(kbin.AppendVarintBytes(output, makeNullable(name, false)), value)
-	}
-	return output
-}
-
-// makeNullable returns nil if field is empty and isEmptyNull is set, and never otherwise.
-func makeNullable(field []byte, isEmptyNull bool) []byte {
-	switch {
-	case len(field) > 0:
-		return field
-	case isEmptyNull:
-		return nil
-	default:
-		return []byte{}
-	}
-}
-
-// computeFieldSize also holds for null, whose length of -1 takes one byte.
-func computeFieldSize(field []byte) int { return kbin.VarintLen(int32(len(field))) + len(field) }

@@ -1,10 +1,10 @@
 package batch
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math"
-	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -35,24 +35,31 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Batch is a validated record batch. It implements node.Batch.
 type Batch struct {
 	header sequencer.Header
-	// records holds the uncompressed records in Kafka's encoding.
+	// records holds the uncompressed records in Kafka's encoding, unless header.IsCompressed.
 	records     []byte
 	encodedSize int
-	// baseTimestamp is that to which the records' timestamps are relative.
-	baseTimestamp      int64
-	keepsProducerTimes bool
+	// stored is complete only if header.IsCompressed. Its times are always set.
+	stored record.Compressed
 }
 
 // Options controls Parse.
 type Options struct {
-	// MaxBytes limits the uncompressed records, in both encodings.
+	// MaxBytes limits the batch as it is stored, and each of its records.
 	MaxBytes int
 	// KeepsProducerTimes gives each record its timestamp as record.Record.ProducerTime.
 	KeepsProducerTimes bool
+	// KeepsCompression stores a compressed batch as it is, if that saves bytes. It needs ids.ClusterVersion4.
+	KeepsCompression bool
+}
+
+// Workspace holds the memory for parsing one compressed batch at a time. The zero value is ready.
+type Workspace struct {
+	decompressor record.Decompressor
+	summarizer   record.Summarizer
 }
 
 // KeepsProducerTimes reports whether AppendRecords includes the records' timestamps.
-func (b *Batch) KeepsProducerTimes() bool { return b.keepsProducerTimes }
+func (b *Batch) KeepsProducerTimes() bool { return b.stored.HasProducerTimes }
 
 // Header returns the record count and the producer.
 func (b *Batch) Header() *sequencer.Header { return &b.header }
@@ -62,30 +69,36 @@ func (b *Batch) EncodedSize() int { return b.encodedSize }
 
 // AppendRecords appends the records to destination in the encoding of package record.
 func (b *Batch) AppendRecords(destination []byte) []byte {
+	if b.header.IsCompressed {
+		return b.stored.Append(destination)
+	}
 	reader := kbin.Reader{Src: b.records}
 	var encoder record.Encoder
-	current := record.Record{HasProducerTime: b.keepsProducerTimes}
+	current := record.Record{HasProducerTime: b.stored.HasProducerTimes}
 	for range b.header.RecordCount {
-		b.readRecord(&reader, &current)
+		deltas, _ := record.ReadKafkaRecord(&reader, &current)
+		current.ProducerTime = b.stored.BaseTime + deltas.Timestamp
 		destination = encoder.Append(destination, &current)
 	}
 	return destination
 }
 
-// IsCompressed reports whether Parse needs a Decompressor for data.
+// IsCompressed reports whether Parse needs a Workspace for data.
 func IsCompressed(data []byte) bool {
 	return len(data) > attributesPosition+1 && data[attributesPosition+1]&codecMask != 0
 }
 
-// Parse sets b from data, which must be exactly one batch. b aliases data or, if that is compressed, is valid until the
-// next use of decompressor.
-func (b *Batch) Parse(data []byte, options Options, decompressor *Decompressor) (err error) {
+// Parse sets b from data, which must be exactly one batch. b aliases data and, if that is compressed, is valid until the
+// next use of workspace.
+func (b *Batch) Parse(data []byte, options Options, workspace *Workspace) (err error) {
 	var envelope kmsg.RecordBatch
 	if err := readEnvelope(data, &envelope); err != nil {
 		return err
 	}
-	*b = Batch{records: envelope.Records, baseTimestamp: envelope.FirstTimestamp}
-	b.keepsProducerTimes = options.KeepsProducerTimes && envelope.Attributes&logAppendTimeFlag == 0
+	*b = Batch{records: envelope.Records, stored: record.Compressed{
+		Codec: record.Codec(envelope.Attributes & codecMask), BaseTime: envelope.FirstTimestamp,
+		HasProducerTimes: options.KeepsProducerTimes && envelope.Attributes&logAppendTimeFlag == 0,
+	}}
 	b.header.RecordCount = uint32(envelope.NumRecords)
 	if envelope.ProducerID >= 0 {
 		// The sequencer takes ID 0 for no producer.
@@ -95,23 +108,70 @@ func (b *Batch) Parse(data []byte, options Options, decompressor *Decompressor) 
 		}
 	}
 	if IsCompressed(data) {
-		b.records, err = decompressor.decompress(codec(envelope.Attributes&codecMask), envelope.Records, options.MaxBytes)
-		if err != nil {
-			return err
-		}
+		return b.parseCompressed(options, workspace)
 	}
-	if len(b.records) <= options.MaxBytes {
-		err = b.measureRecords()
+	return b.parseUncompressed(options.MaxBytes)
+}
+
+func (b *Batch) parseUncompressed(maxBytes int) (err error) {
+	if len(b.records) <= maxBytes {
+		err = b.measureRecords(func(*record.Record, record.KafkaDeltas) {})
 	}
-	if max(len(b.records), b.encodedSize) > options.MaxBytes {
-		return newSizeError(options.MaxBytes)
+	if max(len(b.records), b.encodedSize) > maxBytes {
+		return newSizeError("the batch's uncompressed records exceed", maxBytes)
 	}
 	return err
 }
 
-func newSizeError(maxBytes int) error {
-	return fmt.Errorf("the batch's uncompressed records exceed --max-append-bytes=%d: %w",
-		maxBytes, kerr.MessageTooLarge)
+// parseCompressed is the only decompression on a batch's way to the disks of its replicas.
+func (b *Batch) parseCompressed(options Options, workspace *Workspace) (err error) {
+	maxExpandedBytes, sizeReason := options.MaxBytes, "the batch's uncompressed records exceed"
+	if options.KeepsCompression {
+		maxExpandedBytes *= record.MaxExpansion
+		sizeReason += fmt.Sprintf(" %d times", record.MaxExpansion)
+	}
+	b.stored.Data = b.records
+	b.records, err = workspace.decompressor.Decompress(b.stored.Codec, b.stored.Data, maxExpandedBytes)
+	switch {
+	case errors.Is(err, record.ErrExpansion):
+		return newSizeError(sizeReason, options.MaxBytes)
+	case err != nil:
+		return fmt.Errorf("%w: %w", err, kerr.InvalidRecord)
+	case !options.KeepsCompression:
+		return b.parseUncompressed(options.MaxBytes)
+	}
+	// Consumers get the same bytes, so those must give each record its offset and its timestamp.
+	isServable := true
+	recordCount, maxRecordBytes := int32(0), 0
+	workspace.summarizer.Reset()
+	err = b.measureRecords(func(current *record.Record, deltas record.KafkaDeltas) {
+		isServable = isServable && deltas.Offset == recordCount && isSmallDelta(deltas.Timestamp)
+		recordCount++
+		maxRecordBytes = max(maxRecordBytes, current.EncodedSize())
+		workspace.summarizer.Add(current)
+	})
+	if err != nil {
+		return err
+	}
+	b.stored.ExpandedBytes = len(b.records)
+	workspace.summarizer.Complete(&b.stored)
+	if isServable && b.stored.EncodedSize() < b.encodedSize {
+		b.header.IsCompressed = true
+		b.encodedSize = b.stored.EncodedSize()
+		b.records = nil
+	}
+	switch {
+	case maxRecordBytes > options.MaxBytes:
+		return newSizeError(fmt.Sprintf("a record of %d bytes exceeds", maxRecordBytes), options.MaxBytes)
+	case b.encodedSize > options.MaxBytes:
+		return newSizeError(fmt.Sprintf("the batch's stored size of %d bytes exceeds", b.encodedSize), options.MaxBytes)
+	default:
+		return nil
+	}
+}
+
+func newSizeError(reason string, maxBytes int) error {
+	return fmt.Errorf("%s --max-append-bytes=%d: %w", reason, maxBytes, kerr.MessageTooLarge)
 }
 
 func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
@@ -134,17 +194,20 @@ func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
 	}
 }
 
-// measureRecords validates the records and sets encodedSize and the header's identity.
-func (b *Batch) measureRecords() error {
+// measureRecords validates and visits the records, and sets encodedSize and the header's identity.
+func (b *Batch) measureRecords(visit func(*record.Record, record.KafkaDeltas)) error {
 	identity := sequencer.BatchIdentity{MinTimestamp: math.MaxUint64}
 	reader := kbin.Reader{Src: b.records}
 	var encoder record.Encoder
-	current := record.Record{HasProducerTime: b.keepsProducerTimes}
+	current := record.Record{HasProducerTime: b.stored.HasProducerTimes}
 	for index := range b.header.RecordCount {
-		if !b.readRecord(&reader, &current) {
+		deltas, isValid := record.ReadKafkaRecord(&reader, &current)
+		if !isValid {
 			return fmt.Errorf("record %d of the batch is malformed, or has a header name that is not UTF-8: %w",
 				index, kerr.InvalidRecord)
 		}
+		current.ProducerTime = b.stored.BaseTime + deltas.Timestamp
+		visit(&current, deltas)
 		b.encodedSize += encoder.Measure(&current)
 		timestamp := uint64(max(current.ProducerTime, 0))
 		identity.MinTimestamp = min(identity.MinTimestamp, timestamp)
@@ -158,32 +221,4 @@ func (b *Batch) measureRecords() error {
 		b.header.Identity = identity
 	}
 	return nil
-}
-
-// readRecord sets target, whose memory for headers it reuses, to the next record. It sets ProducerTime whatever
-// HasProducerTime is.
-func (b *Batch) readRecord(reader *kbin.Reader, target *record.Record) (isValid bool) {
-	fields := kbin.Reader{Src: reader.VarintBytes()}
-	fields.Int8() // The attributes are unused.
-	target.ProducerTime = b.baseTimestamp + fields.Varlong()
-	fields.Varint() // The log assigns the offset.
-	target.Key = fields.VarintBytes()
-	target.HasEmptyKey = target.Key != nil && len(target.Key) == 0
-	target.Value = fields.VarintBytes()
-	target.HasNullValue = target.Value == nil
-	target.Headers.Reset()
-	headerCount := fields.Varint()
-	for range headerCount {
-		name := fields.VarintBytes()
-		value := fields.VarintBytes()
-		switch {
-		case name == nil || !utf8.Valid(name):
-			return false
-		case value == nil:
-			target.Headers.AddNull(string(name))
-		default:
-			target.Headers.Add(string(name), value)
-		}
-	}
-	return headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
 }
