@@ -50,7 +50,8 @@ type partialState struct {
 	data []byte
 }
 
-// download receives one clusterv1.PagedState. It outlasts the call that has started it, whose deadline suits a few deltas.
+// download receives one clusterv1.PagedState, or a backlog of deltas. It outlasts the call that has started it, whose
+// deadline suits a few deltas, and all other calls wait for it instead of competing for the link.
 type download struct {
 	// err is set before done is closed.
 	err  error
@@ -69,7 +70,7 @@ func (f *Fetcher) adaptPageSize(duration time.Duration, err error) {
 	}
 }
 
-// IsDownloading reports whether a state is arriving in pages.
+// IsDownloading reports whether a state or a backlog of deltas is arriving in pages.
 func (f *Fetcher) IsDownloading() bool { return f.getDownload() != nil }
 
 func (f *Fetcher) getDownload() *download {
@@ -139,24 +140,53 @@ func (f *Fetcher) fetchPart(
 		callCtx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	state, startTime := f.Cache.State(), time.Now()
-	response, err := client.FetchCatalog(callCtx, &clusterv1.FetchCatalogRequest{
-		Recipient: client.NewRecipient(state.HistoryID()), Version: state.Version, Mode: mode,
-		MaxClusterVersion: uint32(ids.MaxClusterVersion), PageBytes: f.getPageBytes(), LacksState: state.ClusterID == "",
-	})
-	if status.Code(err) == codes.DeadlineExceeded || (response.GetNewestPosition() != nil && response.PagedState == nil) {
-		f.adaptPageSize(time.Since(startTime), err)
+	response, err := f.requestChanges(callCtx, client, &clusterv1.FetchCatalogRequest{Mode: mode, PageBytes: minPageBytes})
+	switch {
+	case response.GetPagedState() != nil:
+		err = f.startDownload(func(partial *partialState) error { return f.receiveState(client, response.PagedState, partial) }).wait(ctx)
+	case response.GetNewestPosition() != nil:
+		err = f.startDownload(func(*partialState) error { return f.receiveDeltas(client, ParsePosition(response.NewestPosition)) }).wait(ctx)
+	case err == nil:
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.partial = partialState{}
+	}
+	return response, err
+}
+
+// requestChanges completes request with the cache's position, and applies the state or the deltas of the response.
+func (f *Fetcher) requestChanges(
+	ctx context.Context, client NodeClient, request *clusterv1.FetchCatalogRequest,
+) (*clusterv1.FetchCatalogResponse, error) {
+	state := f.Cache.State()
+	request.Recipient, request.Version = client.NewRecipient(state.HistoryID()), state.Version
+	request.MaxClusterVersion, request.LacksState = uint32(ids.MaxClusterVersion), state.ClusterID == ""
+	response, err := client.FetchCatalog(ctx, request)
+	if err == nil {
+		err = f.Cache.ApplyChanges(state.Position(), response)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if response.PagedState != nil {
-		return response, f.startDownload(client, response.PagedState).wait(ctx)
+	return response, nil
+}
+
+// receiveDeltas ends at target, or once the node of client lacks the next delta.
+func (f *Fetcher) receiveDeltas(client NodeClient, target catalog.Position) error {
+	for target.IsAfter(f.Cache.State().Position()) {
+		startTime := time.Now()
+		// A page ends with a whole delta, so it may be larger than requested.
+		ctx, cancel := context.WithTimeout(context.Background(), 2*pageTimeout)
+		response, err := f.requestChanges(ctx, client, &clusterv1.FetchCatalogRequest{PageBytes: f.getPageBytes(), IsDownload: true})
+		cancel()
+		if err != nil || response.NewestPosition != nil {
+			f.adaptPageSize(time.Since(startTime), err)
+		}
+		if len(response.GetDeltas()) == 0 {
+			return err
+		}
 	}
-	f.mutex.Lock()
-	f.partial = partialState{}
-	f.mutex.Unlock()
-	return response, f.Cache.ApplyChanges(state.Position(), response)
+	return nil
 }
 
 func (d *download) wait(ctx context.Context) error {
@@ -169,29 +199,36 @@ func (d *download) wait(ctx context.Context) error {
 }
 
 // startDownload returns the running download if there is one. A download ends soon after the connection of client closes.
-func (f *Fetcher) startDownload(client NodeClient, paged *clusterv1.PagedState) *download {
+func (f *Fetcher) startDownload(receive func(*partialState) error) *download {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.download != nil {
 		return f.download
 	}
-	started, received := &download{done: make(chan struct{})}, f.partial
-	if received.id != paged.Id {
-		received = partialState{id: paged.Id}
-	}
+	started, partial := &download{done: make(chan struct{})}, f.partial
 	f.download, f.partial = started, partialState{}
 	go func() {
 		defer close(started.done)
-		received.data, started.err = f.receivePages(client, paged, received.data)
-		if started.err == nil {
-			started.err = f.Cache.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: received.data})
-			received = partialState{}
-		}
+		started.err = receive(&partial)
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.download, f.partial = nil, received
+		f.download, f.partial = nil, partial
 	}()
 	return started
+}
+
+// receiveState continues partial if that is of paged, and leaves in it what it has received before an error.
+func (f *Fetcher) receiveState(client NodeClient, paged *clusterv1.PagedState, partial *partialState) (err error) {
+	if partial.id != paged.Id {
+		*partial = partialState{id: paged.Id}
+	}
+	partial.data, err = f.receivePages(client, paged, partial.data)
+	if err != nil {
+		return err
+	}
+	encoded := partial.data
+	*partial = partialState{}
+	return f.Cache.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: encoded})
 }
 
 // receivePages appends the rest of paged to data. It returns what it has received after an error too.

@@ -124,14 +124,15 @@ func (c *Cache) AnswerFetch(request *clusterv1.FetchCatalogRequest) *clusterv1.F
 		response.NewestPosition = remainder
 		return response
 	}
-	sizeBytes := 0
-	for _, delta := range deltas {
-		if uint64(sizeBytes) >= min(request.PageBytes, maxPageBytes) {
-			response.NewestPosition = remainder
-			break
-		}
-		response.Deltas = append(response.Deltas, delta)
-		sizeBytes += len(delta)
+	count, sizeBytes, limitBytes := 0, uint64(0), min(request.PageBytes, maxPageBytes)
+	for ; count < len(deltas) && sizeBytes < limitBytes; count++ {
+		sizeBytes += uint64(len(deltas[count]))
+	}
+	if sizeBytes >= limitBytes {
+		response.NewestPosition = remainder
+	}
+	if sizeBytes < limitBytes || request.IsDownload {
+		response.Deltas = deltas[:count]
 	}
 	return response
 }

@@ -570,7 +570,9 @@ type FetchCatalogRequest struct {
 	// instead of a state, and its deltas end once they reach this size.
 	PageBytes uint64 `protobuf:"varint,5,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// The caller has no catalog at all, so it cannot apply deltas.
-	LacksState    bool `protobuf:"varint,6,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	LacksState bool `protobuf:"varint,6,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	// The request is the caller's only one for a backlog of deltas. Any other gets no deltas unless all fit page_bytes.
+	IsDownload    bool `protobuf:"varint,7,opt,name=is_download,json=isDownload,proto3" json:"is_download,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *FetchCatalogRequest) GetPageBytes() uint64 {
 func (x *FetchCatalogRequest) GetLacksState() bool {
 	if x != nil {
 		return x.LacksState
+	}
+	return false
+}
+
+func (x *FetchCatalogRequest) GetIsDownload() bool {
+	if x != nil {
+		return x.IsDownload
 	}
 	return false
 }
@@ -3207,7 +3216,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fCatalogPosition\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf6\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x03\n" +
 	"\x13FetchCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
@@ -3216,7 +3225,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"page_bytes\x18\x05 \x01(\x04R\tpageBytes\x12\x1f\n" +
 	"\vlacks_state\x18\x06 \x01(\bR\n" +
-	"lacksState\"\\\n" +
+	"lacksState\x12\x1f\n" +
+	"\vis_download\x18\a \x01(\bR\n" +
+	"isDownload\"\\\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MODE_LINEARIZABLE\x10\x01\x12\x0e\n" +
