@@ -9,7 +9,8 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-const maxRoutesPerCall = 1000
+// maxRoutesPerCall lets the one call in progress keep up with 16,000 new logs a second while a lookup takes 250 ms.
+const maxRoutesPerCall = 4000
 
 // routeResolver fetches the routes of many logs in one call. Its queue holds each route at most once.
 type routeResolver struct {
