@@ -73,6 +73,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Placement in groups](placement-groups.md)
 - [Many machines](scale.md)
 - [The controller's work at 100,000 logs](controller-work.md)
+- [A catalog of 100,000 to a million logs](large-catalog.md)
 
 ## Clients and security
 
@@ -259,7 +260,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [journal-15: a hand-over misses deadlines when all fsyncs are slow (open)](bug-journal-15-slow-fsyncs-everywhere.md)
 - [journal-16: logs with live idempotency keys resume late after a power loss (open)](bug-journal-16-start-with-keys.md)
-- [journal-17: logs with a majority stalled for 9.1 s during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
+- [journal-17: logs with a majority stalled for 9.1 s during a large repair (partly reproduced)](bug-journal-17-stall-during-a-repair.md)
 - [journal-18: balancing has no cluster-wide limit](bug-journal-18-moves-at-once.md)
 - [journal-19: publishers that restart together miss their deadlines (partly open)](bug-journal-19-publishers-restart.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)

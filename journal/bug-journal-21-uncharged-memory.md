@@ -1,6 +1,6 @@
 # journal-21: memory outside every budget, and shares above the limit (partly open)
 
-Recorded in [memory-budget.md](memory-budget.md) and [resource-limits.md](resource-limits.md). Three faults, of which two are fixed.
+Recorded in [memory-budget.md](memory-budget.md) and [resource-limits.md](resource-limits.md). Connections and calls are still outside the shares.
 
 ## The count of received bytes drifted
 
@@ -46,7 +46,9 @@ default, and each load stopped after 45 s. The runtime collects late, so about 8
 | Kafka requests behind a long poll | 83 | 686 |
 | Seven of these together | **158** | 921 |
 
-## Open: the shares add up to 1.6 times the limit
+## The shares added up to 1.6 times the limit
+
+[They now fit](memory-budget.md#shares-that-fit-the-limit). This was the state before, and the table above was not measured again.
 
 The last row shows the effect. Lower shares would lower documented limits on connections, calls and Kafka requests, and were not tried.
 Commit 077ae76 had raised the bound on the shares that cannot shrink from 3/4 of the limit to all of it, when it added those of

@@ -50,3 +50,18 @@ a collection. Go 1.26 keeps queued cleanups on a processor that `GOMAXPROCS` rem
 load ends. A program that lowers `GOMAXPROCS` during a collection delayed its cleanup in 169 of 300 rounds. The poll now also reads the count of collections.
 
 The only other cleanup releases the budget of a unary response whose connection has closed. It can still be delayed until the thread count rises again.
+
+## Shares that fit the limit
+
+Key filters need 520 MB for 200 million keys, and a million logs 400 MB, so no division of 1 GiB could hold both. The default is now 4 GiB on a machine of 8 GiB, and the shares
+add up to 255/256. Most transient fractions were halved, so they doubled at the default, and an explicit limit gets less than before.
+
+- Replicas take up to 3/16, which the entry cache gives up as they are created. A share of their own would have lowered their limit by a third or more.
+- Manifests have no share: only their newest entries are in memory, as a part of each replica.
+- **Wrong guess: every transient share can be halved.** With 1/32 for payloads that wait for the WAL, quiet logs missed 182 of 2,400 appends in `TestLargeAppendsThatFillTheWALBudgetSpareQuietLogs`.
+  With 1/16 for those but 1/32 for a group commit they missed 6 to 24, and with 1/16 for both 2 to 7.
+- The catalog's entry had grown to 435 bytes. Adjacent small fields bring it within 416, and `TestLogTakesAtMostItsBudgetedMemory` keeps it there.
+
+3,000 publishers wrote 5,000 appends/s to 500 logs on three nodes, which is one node's part of 10,000 active logs on 60. After 100 s without idempotency keys, a node's producers
+took 56 MB of their 256 MiB and still grew, toward the quotas' 128 MiB. With keys they took 80 kB. No share shrank, and the resident memory stayed below 1.5 GB.
+About 2.5% of the appends missed in both runs, while the generator, on a shared core, sent up to 2 s late. So they say nothing of latency.

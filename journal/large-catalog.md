@@ -1,0 +1,79 @@
+# A catalog of 100,000 to a million logs
+
+## Problem
+
+With 100,000 logs on 60 nodes, v0.3.0 could not create 50 logs a second: the median call took 12 s, and 22 to 41% passed 20 s. A creation scanned
+all logs twice, called every node twice, and made each node save its catalog and visit all its replicas. Each version also started a round of the controller.
+A whole catalog of a million logs is 52 MB, which was encoded for each request and had to arrive within one call's timeout.
+
+## Decisions
+
+| Part | Chosen | Rejected |
+|---|---|---|
+| Placement counts | Each version has, per node, its logs, peers and copysets, and copies only the nodes that a delta touches. The controller's own counts went. | One map of all copysets, which each version would copy |
+| Names | 1,024 shards. A creation copies one. | A base and a map of recent names, whose copy grew to a sixteenth of all names |
+| Probes | Only the chosen hosts, and all nodes once one of those is silent. Silent nodes are remembered, and asked again for at most 20 ms. | A cached probe of all nodes, which would place logs on a node that has just died |
+| Waiting | For the hosts and the calling node. Kafka partitions wait for all nodes, because a node counts a known topic's partitions in its own copy. | All nodes: 48 ms of paced calls at 60 nodes, and 1 s at 1,000 |
+| Reconciler | A version that only concerns others, or only adds logs, skips the pass over all replicas. That pass took about 11 ms at 5,000. | |
+| Transfer | Byte ranges of one encoding, which the sender keeps while it is read. One download per node, outside any call's deadline. | Pages by log ID, which could change their source but need a fuzzy snapshot |
+| Status | A table of under 10 bytes per healthy replica. Logs with equal rows are examined once and counted. | A leader's word for its followers, which misses a follower that has not started. Hashes per copyset, which need a second call for every log of a dead node |
+
+Only the reconciler's figure is of one change by itself.
+
+Two wrong guesses were found by `TestLargeCatalogCrossesASlowLinkThatKeepsFailing`. Deltas seemed small enough for fixed responses of 256 KiB, but those never arrived at
+50 kB/s. With adaptive sizes, concurrent calls still fetched the same deltas and timed out together in some runs. A backlog of deltas is now a download too.
+
+## Results
+
+`bench/logs` on 24 cores of one AMD EPYC virtual machine with one disk, with TLS, alternately, three runs each. `bench/controller` ran on eight other cores beside
+the new version only. CPU steal was not recorded; the host kept the cores waiting for 0.1 to 0.4% of the time.
+
+| 100,000 logs on 60 nodes | v0.3.0 | 6096387 | Target |
+|---|---|---|---|
+| 50 creations/s: p50; p99 | 12 s; 20 s | 28 to 31 ms; **140 to 178 ms** | 100 ms |
+| The same during a node's loss and its loans: p50; p99 | | 26 ms; **102 to 590 ms** | 100 ms |
+| CPU of the median node during creations, % of a core | 35 | 11 | |
+| `weir status`, median: idle; during creations | 0.8 s; 2.1 s | 0.18 s; 0.22 s | 1 s |
+| The same beside a frozen node: median; slowest | | 0.3 s; **1.3 s** | 1 s |
+| Restart: ready; healthy | | 0.9 s; 1.2 to 1.7 s | 3 s |
+| Idle CPU of the median node | | **2.9 to 3.4%** | 3% |
+| From 2 to 8 s after a node froze: median; second highest | | **3.3 to 3.8%; 6%** | 3% |
+| First loans after the freeze, with `--lend-after 10s`, during creations | | 16, 16 and 20 s | |
+| Missed, of appends to 80,000 idle logs in 5 s from one new client | | **5,409, 0 and 12,345** | 0 |
+
+The first error of those misses was a route that the client had yet to look up. It made one call of 1,000 names at a time, so it fell behind 16,000 names a
+second once a call took 62 ms. A call now has up to 4,000. Against `clienttest` with lookups of 60 ms, that took the longest wait from 1.5 s to 0.15 s. The 60 nodes were not run again,
+so it is an inference that their lookups were that slow.
+
+On twelve nodes, an idle node's time went to heartbeats and to the statuses for the controller's reports and the comparison of replicas. After a loss the
+reports come every second instead of every five. Reusing the report of an untouched replica was not tried: it also depends on its followers' health.
+
+## The status that stayed degraded
+
+With 100,000 logs on six nodes that shared two cores, v0.3.0 was ready 3.8 s after a restart, but healthy only after 32 s. The problems were "does not answer" for nodes
+that worked. Each had a fixed second to build and send 50,000 messages, while the restart made the controller ask for all leaders every second. The table, and a timeout
+that grows by 30 µs per replica, end that. With 200,000 logs on twelve cores, a node is now ready after 2.4 to 2.8 s and the status is healthy after 3.2 to 3.4 s. A status takes 0.7 s.
+
+## A million logs
+
+`bench/controller -logs 1000000 -lose-zone`: five real nodes on one core each, and 996 modelled ones. The controller's zone freezes, and a real node joins 30 s later.
+
+| | Longest acknowledged wait | Missed | The new node is ready after |
+|---|---|---|---|
+| Default memory, 1,000 appends/s per node, three runs | 0.28, 1.02 and 1.23 s | 0, 0 and **425** of 750,000 | 7.9 to 9.0 s |
+| 2,200 MiB, 200 appends/s, four busy cores, before the paced commit | 1.35 s | 0 | 7.4 s |
+| The same after it | 0.45 s | 0 | 11 s |
+
+The outcome of the 425 was not recorded. The repair is slow: after two minutes, at most 7% of the logs had their replacement, because each round examines every log in a fifth of one core.
+
+The wait of 1.35 s has the shape of [journal-17](bug-journal-17-stall-during-a-repair.md): it came with the first commits of the repair, on a controller whose core was 82% busy.
+In its profile, garbage collection took 35% and the commit 21%. Each of a plan's 100 parts decoded all earlier parts again, without a pause, and each delta copied the list of logs of
+every node that it touched. Now a part decodes only others' deltas, 20 ms separate the parts, and a node's list has a short overlay. The last two rows are one run each, and loans
+were added between them. Waits of a second remain in the first row; a collection of the controller's gigabyte of heap on one core is the likely cause.
+
+In virtual time, `TestLossInALargeClusterDelaysNoLogWithAMajority` found no stall in the protocol: the longest wait was 0.32 s when a zone of 120 nodes was lost, and 0.22 s when 16 of 300 were.
+The latter took 11 GB and ten minutes, so 1,000 were not run.
+
+## Not done
+
+Every node still holds the whole catalog, 400 bytes per log. The peer port, which is the fallback while gRPC is blocked, sends it in one piece. The status of a million logs was not measured.
