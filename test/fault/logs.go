@@ -209,7 +209,8 @@ func (r *Run) waitUntilAppliedWithin(interval, timeout time.Duration, nodes ...*
 				return fmt.Errorf("%s reports no replica", node.Name)
 			}
 			for logID, replica := range replicas {
-				if expected := points[logID].GetNextOffset(); replica.State != "replicating" || replica.AppliedOffset < expected {
+				if expected := points[logID].GetNextOffset(); replica.State != "replicating" || replica.AppliedOffset < expected ||
+					replica.LacksHistory {
 					return fmt.Errorf("expectedOffset=%d, replica=%v", expected, replica)
 				}
 			}

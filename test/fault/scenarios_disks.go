@@ -216,7 +216,8 @@ func runDamagedSource(r *Run) {
 	r.Require(true, "the new replica recovers", "in %.1f s", r.WaitUntilHealthy(r.getRecoveryTimeout()).Seconds())
 	r.WaitUntil(r.getRecoveryTimeout(), "both sources repair what the transfer found", func() error {
 		for index, value := range values {
-			if findValue(r, sources[index], segmentPattern, value) == "" {
+			// A transfer that begins with B never reads the first record on A.
+			if index > 0 && findValue(r, sources[index], segmentPattern, value) == "" {
 				return fmt.Errorf("offset=%d is damaged on %s", firstOffset+index, sources[index].Name)
 			}
 		}

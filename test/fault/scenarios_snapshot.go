@@ -17,6 +17,8 @@ func init() {
 		runSnapshotStarvesLeader)
 }
 
+const metricFetchSentBytes = "weir_fetch_sent_bytes_total"
+
 // catchUp is a log whose follower C has been stopped since the log was empty.
 type catchUp struct {
 	log     *Log
@@ -26,6 +28,8 @@ type catchUp struct {
 	loadBytes int
 	// initialBytes is S, the size of the log when C starts.
 	initialBytes uint64
+	// neededBytes is the length of the stream when C has its tail, and missedBytes its growth while C was interrupted.
+	neededBytes, missedBytes int64
 }
 
 // fillLog appends at least sizeBytes to log, faster than the main load would.
@@ -56,46 +60,57 @@ func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 	return time.Duration(float64(u.initialBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
 }
 
-// waitUntilReplicating waits until C has installed its snapshots, and compares the bytes that it received with the
-// length of its stream at that moment. Indexes are rebuilt by the receiver, so they add to neither.
-func (u *catchUp) waitUntilReplicating(r *Run) {
-	isReplicating := func(replica *weirv1.ReplicaStatus) bool {
-		return replica.GetState() == "replicating" && replica.GetRecovery() == nil &&
-			replica.GetAppliedBytes() >= u.initialBytes
-	}
-	var receivedBytes, neededBytes int64
-	for deadline := r.Now() + r.getRecoveryTimeout(); ; r.Sleep(20 * time.Millisecond) {
+// waitForTail waits until C is a spare again.
+func (u *catchUp) waitForTail(r *Run) {
+	startTime := r.Now()
+	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" has a tail", func() error {
 		replica := r.FetchReplica(u.c, u.log)
-		if isReplicating(replica) {
-			// Another round may begin at any time. Its chunks count as received before they extend the stream.
-			receivedBytes = r.FetchCounter(MetricSnapshotBytes, u.c)
-			replica = r.FetchReplica(u.c, u.log)
-			if isReplicating(replica) {
-				neededBytes = int64(replica.GetStreamEndByte())
-				break
-			}
+		if replica.GetState() != "replicating" || replica.GetAppliedBytes() < u.initialBytes {
+			return fmt.Errorf("replica=%v", replica)
 		}
-		if r.Now() > deadline {
-			r.Fatalf("%s does not replicate after timeout=%v: replica=%v", u.c.Name, r.getRecoveryTimeout(), replica)
-		}
-	}
-	excessPercent := 100 * float64(receivedBytes-neededBytes) / float64(neededBytes)
-	// A large deficit would mean that the counter misses bytes.
-	r.Require(excessPercent >= -10 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
-		"%+.2f%%: %s received, %s needed", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes))
-	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+		u.neededBytes = int64(replica.StreamEndByte)
+		return nil
+	})
+	r.Target(r.Now()-startTime <= resumeLimit, "the log has a spare within 5 s", "%.1f s", (r.Now() - startTime).Seconds())
 }
 
-// fetchLagBytes returns the lag of C as `weir log describe` reports it.
+// interruptReceiver runs interrupt, during which C may miss entries and then need their records from a transfer too.
+func (u *catchUp) interruptReceiver(r *Run, interrupt func()) {
+	startByte := r.FetchReplica(u.c, u.log).GetStreamEndByte()
+	interrupt()
+	endByte := r.FetchReplica(u.a, u.log).GetStreamEndByte()
+	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" replicates again", func() error {
+		replica := r.FetchReplica(u.c, u.log)
+		if replica.GetState() != "replicating" || replica.GetStreamEndByte() < endByte {
+			return fmt.Errorf("replica=%v", replica)
+		}
+		u.missedBytes += int64(replica.StreamEndByte - startByte)
+		return nil
+	})
+}
+
+// waitForHistory waits until C lacks no record, and compares the bytes that it received with those that it could not get as
+// entries. Indexes are rebuilt by the receiver, so they add to neither.
+func (u *catchUp) waitForHistory(r *Run) {
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
+	// A large deficit would mean that the counter misses bytes.
+	r.Require(receivedBytes >= int64(u.initialBytes)*9/10 && receivedBytes <= (u.neededBytes+u.missedBytes)*102/100,
+		"bytes received exceed bytes needed by <= 2% (I7)", "%s received, %s needed, and %s missed in interruptions",
+		formatMiB(receivedBytes), formatMiB(u.neededBytes), formatMiB(u.missedBytes))
+}
+
+// fetchLagBytes returns the lag of C and its missing history, as `weir log describe` reports them.
 func (u *catchUp) fetchLagBytes(r *Run) int64 {
 	description, err := Call(r, r.GetAdminService(u.a).DescribeLog, &weirv1.DescribeLogRequest{Name: u.log.Name})
 	r.CheckError(err, "describe the log")
 	index := slices.IndexFunc(description.Replicas, func(replica *weirv1.ReplicaStatus) bool { return replica.Node == u.c.Name })
-	return int64(description.Replicas[index].LagBytes)
+	return int64(description.Replicas[index].LagBytes + description.Replicas[index].MissingHistoryBytes)
 }
 
-// getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size.
-func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
+// getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size. A receiver that votes writes each new
+// record twice, and at the small size the padding of its WAL takes most of the rest, so that size adds the load once more.
+func getDiskLimit(r *Run) int { return r.getMainRate() * Select(r, 3500, 2500) }
 
 func runInterruptedCatchUp(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second))
@@ -103,6 +118,7 @@ func runInterruptedCatchUp(r *Run) {
 	startTime := r.Now()
 	idealTime := u.startReceiver(r, diskBytes)
 	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
+	u.waitForTail(r)
 
 	sleepUntil(30)
 	describedLag := u.fetchLagBytes(r)
@@ -110,17 +126,21 @@ func runInterruptedCatchUp(r *Run) {
 	r.Target(max(describedLag,
 		metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
 		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
-	r.Kill(u.c)
-	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
+	u.interruptReceiver(r, func() {
+		r.Kill(u.c)
+		r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
+	})
 
 	sleepUntil(50)
 	source := u.a
-	if recovery := r.FetchReplica(u.c, u.log).GetRecovery(); recovery.GetSourceNode() == u.b.Name {
+	if r.FetchCounter(metricFetchSentBytes, u.b) > r.FetchCounter(metricFetchSentBytes, u.a) {
 		source = u.b
 	}
-	r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, source)
-	sleepUntil(65)
-	r.ClearFaults(source)
+	u.interruptReceiver(r, func() {
+		r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, source)
+		sleepUntil(65)
+		r.ClearFaults(source)
+	})
 
 	sleepUntil(70)
 	nextLeader := u.b
@@ -130,13 +150,15 @@ func runInterruptedCatchUp(r *Run) {
 	r.TransferLeader(u.log, nextLeader)
 	r.Note("leader changed", "%s", nextLeader.Name)
 
-	u.waitUntilReplicating(r)
+	u.waitForHistory(r)
 	elapsed := r.Now() - startTime
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()
-	r.ExpectAtFullSize(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s",
-		elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
+	// A replica that votes writes each new record to its WAL and to its store.
+	votingTime := float64(u.initialBytes) / float64(diskBytes-2*u.loadBytes)
+	r.ExpectAtFullSize(elapsed.Seconds() <= 1.3*votingTime, "the history converges within 1.3 x S/(R - 2 W)", "%.1f s = %.2f x %.1f s",
+		elapsed.Seconds(), elapsed.Seconds()/votingTime, votingTime)
 	r.Note("pauses after it converged", "%d", pauseCount())
 	r.ExpectNoMiss(u.load, Window{})
 	r.ExpectLatency(Summarize(Window{From: startTime}, u.load), 20*time.Millisecond, "during the catch-up")
@@ -146,19 +168,11 @@ func runInterruptedCatchUp(r *Run) {
 func runDivergingCatchUp(r *Run, isThrottled bool) {
 	u := prepareCatchUp(r, Select(r, 10*time.Second, 50*time.Second), fmt.Sprint("--throttle-writers=", isThrottled))
 	u.startReceiver(r, u.loadBytes*3/4)
-	r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
 	if isThrottled {
+		r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
 		r.Sleep(Select(r, 4*time.Second, 10*time.Second))
 	} else {
-		r.WaitUntil(CallTimeout, "weir status reports that the transfer is not gaining", func() error {
-			status, err := Call(r, r.Client.Admin().GetStatus, &weirv1.GetStatusRequest{})
-			if err == nil && !slices.ContainsFunc(status.Recoveries, func(recovery *weirv1.Recovery) bool {
-				return recovery.RemainingSeconds < 0 && recovery.BytesPerSecond > 0 && recovery.ReceivedBytes > 0
-			}) {
-				return fmt.Errorf("recoveries=%v", status.Recoveries)
-			}
-			return err
-		})
+		r.RequireProblem(func(cause, _ string) bool { return cause == "missing-history" }, "weir status reports the missing history")
 	}
 	window := Window{From: r.Now()}
 	initialLag := u.fetchLagBytes(r)
@@ -194,7 +208,8 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 func runSnapshotOutlastsLog(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
 	u.startReceiver(r, getDiskLimit(r))
-	u.waitUntilReplicating(r)
+	u.waitForTail(r)
+	u.waitForHistory(r)
 	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
 	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-u.initialBytes) / float64(r.getBacklogLimit())
 	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits",

@@ -33,7 +33,10 @@ func (r *Replica) OnHistoryComplete() {
 func (r *Replica) allowsTail() bool {
 	isRestricted := r.core.IsRollbackPossible() || r.core.VoteFloor() != (raft.Position{})
 	isRestricted = isRestricted || (r.settings.History.IsRestored && r.core.LastIndex() == 0)
-	return r.settings.History.AllowsTail && r.host.ClusterVersion() >= ids.ClusterVersion4 && !isRestricted
+	configuration, _ := r.core.Configuration()
+	// Writers are throttled for as long as a transfer lasts, so only a whole one lets a slow voter regain its history.
+	needsThrottle := r.limits.ThrottleWriters && configuration.IsVoter(r.id)
+	return r.settings.History.AllowsTail && !needsThrottle && r.host.ClusterVersion() >= ids.ClusterVersion4 && !isRestricted
 }
 
 // canInstallTail reports whether saved keeps the records of every entry that the replica may have acknowledged.

@@ -10,7 +10,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -22,16 +21,11 @@ func newRecoveryLoad(duration time.Duration) loadgen.Config {
 }
 
 func newRecoveryOptions(throttlesWriters bool) virtual.Options {
-	options := virtual.Options{Configure: func(settings *config.Node) {
+	return virtual.Options{Configure: func(settings *config.Node) {
 		settings.FaultInjection = true // Its file system must also let virtual time pass during a slow write.
 		settings.BacklogLimitBytes = 2 << 20
 		settings.ThrottleWriters = throttlesWriters
 	}}
-	if throttlesWriters {
-		// A transfer lasts long only if it cannot end with a tail.
-		options.GetVersionLimit = func() ids.ClusterVersion { return ids.ClusterVersion3 }
-	}
-	return options
 }
 
 // pauseAndRecoverFollower stops a follower's disk for two backlog limits of newRecoveryLoad, and waits for the start
