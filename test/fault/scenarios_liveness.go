@@ -103,7 +103,12 @@ func runMassWakeUp(r *Run) {
 	r.fillLog(largeLog, Select[int64](r, 24*MiB, 4*GiB))
 	// Without a limit, a test's small transfer would end before the first append.
 	r.RestartWithFaults(c, NewDiskLimit(Select(r, 8*MiB, 0)))
-	r.WaitUntilPaused(c, largeLog)
+	r.WaitUntil(2*CallTimeout, c.Name+" fetches the history", func() error {
+		if replica := r.FetchReplica(c, largeLog); !replica.GetLacksHistory() {
+			return fmt.Errorf("replica=%v", replica)
+		}
+		return nil
+	})
 	countElections := r.TrackCounter(MetricElections)
 	load := r.NewLoad(LoadOptions{Logs: logs})
 	for range 3 {
@@ -112,7 +117,7 @@ func runMassWakeUp(r *Run) {
 			load.SubmitAppend(log, dueTime)
 		}
 		r.Note("burst of appends", "%d logs; the transfer has %s left",
-			len(logs), formatMiB(int64(r.FetchReplica(c, largeLog).GetRecovery().GetRemainingBytes())))
+			len(logs), formatMiB(int64(r.FetchReplica(c, largeLog).GetMissingHistoryBytes())))
 		r.Sleep(time.Second)
 	}
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)

@@ -44,7 +44,7 @@ func runRestartDuringCatchUp(r *Run) {
 		r.fillLog(log, totalBytes/int64(len(logs)))
 	}
 	load := r.StartMainLoad(logs)
-	diskLimit := NewDiskLimit(2 * getDiskLimit(r))
+	diskLimit := NewDiskLimit(r.getMainRate() * 5000)
 	r.RestartWithFaults(node, diskLimit)
 	for _, interruption := range []struct {
 		name string

@@ -123,7 +123,8 @@ func runInterruptedCatchUp(r *Run) {
 	sleepUntil(30)
 	describedLag := u.fetchLagBytes(r)
 	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
-	r.Target(max(describedLag,
+	// The missing history falls by whole segments.
+	r.ExpectAtFullSize(max(describedLag,
 		metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
 		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
 	u.interruptReceiver(r, func() {

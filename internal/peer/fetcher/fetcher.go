@@ -92,7 +92,7 @@ type Config struct {
 // Stats holds counters since the start of the node.
 type Stats struct {
 	ReceivedBytes, SentBytes uint64
-	// FilledBytes counts the frames that have arrived for missing ranges.
+	// FilledBytes counts the frames that were stored for missing ranges.
 	FilledBytes uint64
 }
 

@@ -184,11 +184,12 @@ func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece, filledBytes *
 	}
 	startTime := time.Now()
 	err := a.FetchFrames(a.ctx, log, remainder, iosched.Snapshot, func(chunk store.Chunk) error {
-		filledBytes.Add(uint64(len(chunk.Frames)))
 		// A chunk that has arrived is stored even after a cancellation.
-		if err := piece.Import(context.WithoutCancel(a.ctx), chunk); err != nil || a.claim == nil {
+		if err := piece.Import(context.WithoutCancel(a.ctx), chunk); err != nil {
 			return err
-		} else if a.claim.RecordRate(piece.Position().Byte-remainder.Start.Byte, time.Since(startTime)) {
+		}
+		filledBytes.Add(uint64(len(chunk.Frames)))
+		if a.claim != nil && a.claim.RecordRate(piece.Position().Byte-remainder.Start.Byte, time.Since(startTime)) {
 			return errSourceSlow
 		}
 		return nil
