@@ -62,6 +62,9 @@ func TestTailObjectIsDeletedOnlyOnceSegmentObjectsCoverAllItsLogs(t *testing.T) 
 		collectAfter(c, 0)
 		require.Len(t, selectObjects(c, "/segments/"), 1)
 		require.Equal(t, tails, selectObjects(c, "/tails/"), "a restore to a time uses recent tail objects")
+		appendValues(t, c, "old", 20, 30, 100)
+		verifyBackup(t, c)
+		tails = selectObjects(c, "/tails/")
 
 		c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
 			if strings.Contains(request.URL.Query().Get("prefix"), "/segments/") {
@@ -87,11 +90,17 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		for _, log := range []string{"deleted", "trimmed"} {
 			createLog(t, c, log, &weirv1.LogSettings{RetentionBytes: 200_000})
+		}
+		// The logs are older than the window, and their records are not.
+		verifyBackup(t, c)
+		c.ObjectStore.AgeObjects(2 * collector.RestoreWindow)
+		for _, log := range []string{"deleted", "trimmed"} {
 			appendValues(t, c, log, 0, 60, 2000)
 		}
 		time.Sleep(maxLoss)
-		toTime := time.Now()
 		appendValues(t, c, "deleted", 60, 61, 2000)
+		toTime := time.Now()
+		time.Sleep(time.Millisecond)
 		for round := range 5 {
 			appendValues(t, c, "trimmed", 100+round*60, 160+round*60, 2000)
 			time.Sleep(maxLoss)
@@ -107,7 +116,7 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 		require.Equal(t, segments, selectObjects(c, "/segments/"))
 		successor := c.StartSuccessor()
 		restore(t, successor, &weirv1.RestoreRequest{ToTimeUnixNanos: toTime.UnixNano()})
-		require.Len(t, readValues(t, successor, "deleted"), 60)
+		require.Len(t, readValues(t, successor, "deleted"), 61)
 		require.Len(t, readValues(t, successor, "trimmed"), 60)
 		successor.Destroy()
 

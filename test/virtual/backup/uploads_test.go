@@ -14,7 +14,10 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/backup/collector"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -89,9 +92,14 @@ func TestNodeWithWrongSettingsWritesNothing(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		verifyBackup(t, c)
 		node := c.Nodes[2]
+		other := storetest.OpenDirectory(t, vfs.OS, t.TempDir(), objectstore.Create)
+		_, err := objectstore.CreateIdentity(t.Context(), other)
+		require.NoError(t, err)
+		c.ObjectStore.SetObject("weir/other/objects/identity", storetest.ReadObject(t, other, objectstore.IdentityName))
 		correct := node.Settings.ObjectStore
 		for expectedError, change := range map[string]func(*config.ObjectStore){
-			"is not the recorded one":     func(s *config.ObjectStore) { s.URL += "/other" },
+			"has no identity":             func(s *config.ObjectStore) { s.URL += "/empty" },
+			"has the identity":            func(s *config.ObjectStore) { s.URL += "/other" },
 			"object store does not exist": func(s *config.ObjectStore) { s.URL = "s3://other-bucket" },
 			"encrypted with another key":  func(s *config.ObjectStore) { s.KeyFile = virtual.WriteKeyFile(t, "b") },
 			"no key is configured":        func(s *config.ObjectStore) { s.KeyFile = "" },
@@ -164,13 +172,15 @@ func TestVerificationFindsEachDamagedOrMissingObject(t *testing.T) {
 
 func TestBackupFollowsAForcedRecovery(t *testing.T) {
 	runWithBackup(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(3, "log")
+		// This retention removes nothing, but each history gets a segment object from its first 25 KB on.
+		createLog(t, c, "log", &weirv1.LogSettings{RetentionBytes: 50_000})
 		appendValues(t, c, "log", 0, 10, 2000)
 		c.VerifyReplicas()
 		replicas := c.FindReplicas("log")
 		replicas[2].Stop()
-		appendValues(t, c, "log", 10, 50, 2000)
+		appendValues(t, c, "log", 10, 12, 1000)
 		verifyBackup(t, c)
+		formerTime := time.Now()
 		replicas[0].LosePower()
 		replicas[1].LosePower()
 		replicas[2].Start()
@@ -185,5 +195,17 @@ func TestBackupFollowsAForcedRecovery(t *testing.T) {
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
 		require.Len(t, readValues(t, c, "copy"), 15)
 		require.Equal(t, readValues(t, c, "log"), readValues(t, c, "copy"))
+
+		for _, node := range replicas {
+			node.Start()
+		}
+		tails := selectObjects(c, "/tails/")
+		collectAfter(c, collector.RestoreWindow/2)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "former", ToTimeUnixNanos: formerTime.UnixNano()})
+		require.Len(t, readValues(t, c, "former"), 12)
+		collectAfter(c, collector.RestoreWindow)
+		for key := range tails {
+			require.NotContains(t, c.ObjectStore.CopyObjects(), key)
+		}
 	})
 }
