@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/restore"
@@ -20,6 +21,9 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
+
+// restoreConcurrency lets many small replicas share the syncs of their installs. Fewer read frames at a time.
+const restoreConcurrency = 128
 
 // errHasLeader ends the restore of a replica that gets a snapshot instead.
 var errHasLeader = errors.New("the log has a leader")
@@ -97,10 +101,11 @@ func (s *Service) restoreFromSource(ctx context.Context, local *node.Node, logs 
 		return err
 	}
 	var group errgroup.Group
-	group.SetLimit(s.computeReaderCount())
+	group.SetLimit(restoreConcurrency)
+	readers := semaphore.NewWeighted(int64(s.computeReaderCount()))
 	for _, log := range logs {
 		group.Go(func() error {
-			if err := s.restoreReplica(ctx, local, source, index, log); err != nil && local.Leader(log.ID) == 0 {
+			if err := s.restoreReplica(ctx, local, source, index, readers, log); err != nil && local.Leader(log.ID) == 0 {
 				return fmt.Errorf("log %q: %w", log.Name, err)
 			}
 			s.restoringCount.Add(-1)
@@ -110,7 +115,9 @@ func (s *Service) restoreFromSource(ctx context.Context, local *node.Node, logs 
 	return group.Wait()
 }
 
-func (s *Service) restoreReplica(ctx context.Context, local *node.Node, source *bucket.Bucket, index *bucket.Index, log *catalog.Log) error {
+func (s *Service) restoreReplica(
+	ctx context.Context, local *node.Node, source *bucket.Bucket, index *bucket.Index, readers *semaphore.Weighted, log *catalog.Log,
+) error {
 	if local.Leader(log.ID) != 0 {
 		return errHasLeader
 	}
@@ -118,7 +125,19 @@ func (s *Service) restoreReplica(ctx context.Context, local *node.Node, source *
 	if err != nil {
 		return err
 	}
-	// An interrupted restore continues after the frames that it has stored.
+	if err := readers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	err = s.importFrames(ctx, local, log, state)
+	readers.Release(1)
+	if err != nil {
+		return err
+	}
+	return local.InstallRestored(ctx, log.ID, state.CreateCheckpoint())
+}
+
+// importFrames continues after the frames that an interrupted restore has stored.
+func (s *Service) importFrames(ctx context.Context, local *node.Node, log *catalog.Log, state *restore.State) error {
 	from, err := local.FindImportPosition(log.ID)
 	if err == nil && from.Byte < state.Start.Byte {
 		from = state.Start
@@ -133,8 +152,5 @@ func (s *Service) restoreReplica(ctx context.Context, local *node.Node, source *
 			return local.ImportFrames(ctx, log.ID, chunk)
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return local.InstallRestored(ctx, log.ID, state.CreateCheckpoint())
+	return err
 }

@@ -33,6 +33,7 @@ type Bucket struct {
 	options   envelope.Options
 	clusterID string
 
+	blocks  blockCache
 	mutex   sync.Mutex
 	objects map[string]*envelope.Object
 }
@@ -191,20 +192,7 @@ func (b *Bucket) readObject(ctx context.Context, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readContent(ctx, object, 0, object.Size())
-}
-
-func readContent(ctx context.Context, object *envelope.Object, offset, sizeBytes int64) ([]byte, error) {
-	if offset < 0 || sizeBytes < 0 || offset+sizeBytes > object.Size() {
-		return nil, fmt.Errorf("%w: offset=%d sizeBytes=%d is outside its %d bytes", envelope.ErrFormat, offset, sizeBytes, object.Size())
-	}
-	content := make([]byte, sizeBytes)
-	return content, repeatAfterDamage(func() error {
-		if count, err := object.ReadAt(ctx, content, offset); count < len(content) {
-			return err
-		}
-		return nil
-	})
+	return readUncached(ctx, object, 0, object.Size())
 }
 
 // repeatAfterDamage calls read again if the bytes may have changed in transit.

@@ -112,7 +112,7 @@ func (b *Bucket) ReadDirectory(ctx context.Context, name string) ([]Range, error
 		return nil, err
 	}
 	readSuffix := func(sizeBytes int64) ([]byte, error) {
-		return readContent(ctx, object, object.Size()-sizeBytes, sizeBytes)
+		return b.blocks.readContent(ctx, name, object, object.Size()-sizeBytes, sizeBytes)
 	}
 	suffix, err := readSuffix(max(min(object.Size(), directoryReadBytes), trailerBytes))
 	if err != nil {
@@ -162,9 +162,18 @@ func (b *Bucket) ReadCheckpoint(ctx context.Context, r Range) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return b.readFrom(ctx, r, r.End.Byte, r.CheckpointBytes)
+}
+
+// readFrom returns sizeBytes of the object of r, from where it has streamByte.
+func (b *Bucket) readFrom(ctx context.Context, r Range, streamByte, sizeBytes uint64) ([]byte, error) {
+	r, err := b.CompleteRange(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	object, err := b.openObject(ctx, r.Object)
 	if err != nil {
 		return nil, err
 	}
-	return readContent(ctx, object, int64(r.ContentOffset+r.End.Byte-r.Start.Byte), int64(r.CheckpointBytes))
+	return b.blocks.readContent(ctx, r.Object, object, int64(r.ContentOffset+streamByte-r.Start.Byte), int64(sizeBytes))
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -15,6 +16,9 @@ import (
 
 // ChunkBytes is the size of the chunks of ReadFrames, unless a frame is larger.
 const ChunkBytes = 1 << 20
+
+// smallRangeCount is the most ranges that one reader requests at a time.
+const smallRangeCount = 16
 
 // ErrGap means that no object has a part of a stream.
 var ErrGap = errors.New("the backup has a gap")
@@ -100,6 +104,12 @@ func (s *Stream) ReadFrames(ctx context.Context, from store.Position, endByte ui
 		return handleErr
 	}
 	for from.Byte < endByte {
+		if chunk := s.readSmallRanges(ctx, from, endByte); len(chunk.Frames) > 0 {
+			if err := handleChunk(chunk); err != nil {
+				return err
+			}
+			continue
+		}
 		startByte := from.Byte
 		err := fmt.Errorf("%w: no object has stream byte %d, at offset %d", ErrGap, from.Byte, from.Offset)
 		for _, r := range s.listCopies(from.Byte) {
@@ -116,6 +126,34 @@ func (s *Stream) ReadFrames(ctx context.Context, from store.Position, endByte ui
 		}
 	}
 	return nil
+}
+
+// readSmallRanges reads the next ranges that fit into one chunk concurrently, because a busy log has thousands in tail objects.
+// The chunk ends before the first failure, which ReadFrames then meets by itself.
+func (s *Stream) readSmallRanges(ctx context.Context, from store.Position, endByte uint64) store.Chunk {
+	var parts [smallRangeCount][]byte
+	var reads sync.WaitGroup
+	for index, next := 0, from.Byte; index < len(parts) && next < endByte; index++ {
+		copies := s.listCopies(next)
+		if len(copies) == 0 || min(copies[0].End.Byte, endByte)-from.Byte > ChunkBytes {
+			break
+		}
+		startByte, sizeBytes := next, min(copies[0].End.Byte, endByte)-next
+		reads.Go(func() {
+			if part, err := s.bucket.readFrom(ctx, copies[0], startByte, sizeBytes); err == nil {
+				parts[index] = part
+			}
+		})
+		next += sizeBytes
+	}
+	reads.Wait()
+	chunk := store.Chunk{Start: from}
+	for index := 0; index < len(parts) && parts[index] != nil; index++ {
+		chunk.Frames = append(chunk.Frames, parts[index]...)
+	}
+	chunk.End, _ = chunk.VisitFrames(nil)
+	chunk.Frames = chunk.Frames[:chunk.End.Byte-from.Byte]
+	return chunk
 }
 
 func (b *Bucket) readRange(ctx context.Context, r Range, from store.Position, endByte uint64, handle func(store.Chunk) error) error {
