@@ -76,7 +76,9 @@ func (u *catchUp) waitForTail(r *Run) {
 
 // interruptReceiver runs interrupt, during which C may miss entries and then need their records from a transfer too.
 func (u *catchUp) interruptReceiver(r *Run, interrupt func()) {
-	startByte := r.FetchReplica(u.c, u.log).GetStreamEndByte()
+	// A transfer after a restart begins at the checkpoint.
+	before := r.FetchReplica(u.c, u.log)
+	startByte := before.GetStreamEndByte() - before.GetBacklogBytes()
 	interrupt()
 	endByte := r.FetchReplica(u.a, u.log).GetStreamEndByte()
 	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" replicates again", func() error {
@@ -94,6 +96,8 @@ func (u *catchUp) interruptReceiver(r *Run, interrupt func()) {
 func (u *catchUp) waitForHistory(r *Run) {
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
 	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
+	// C pauses at its start and after its restart. Each further pause on its saturated disk skips up to a backlog limit.
+	u.missedBytes += max(r.FetchCounter(MetricPauses, u.c)-2, 0) * int64(r.getBacklogLimit())
 	// A large deficit would mean that the counter misses bytes.
 	r.Require(receivedBytes >= int64(u.initialBytes)*9/10 && receivedBytes <= (u.neededBytes+u.missedBytes)*102/100,
 		"bytes received exceed bytes needed by <= 2% (I7)", "%s received, %s needed, and %s missed in interruptions",
