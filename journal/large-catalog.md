@@ -45,6 +45,10 @@ The first error of those misses was a route that the client had yet to look up. 
 second once a call took 62 ms. A call now has up to 4,000. Against `clienttest` with lookups of 60 ms, that took the longest wait from 1.5 s to 0.15 s. The 60 nodes were not run again,
 so it is an inference that their lookups were that slow.
 
+Two more changes were tried for the creations' p99, on twelve nodes of a busy machine, in three alternating runs: 259, 319 and 1,727 ms before, and 169, 4,736 and 338 ms after, which shows nothing.
+The wait for new leaders no longer scans a node's other logs, which was 9% of its profile. Dropping the pause after a save was not kept. The slow runs look like a queue: the catalog
+commits one change at a time, so 50 a second need fsyncs below 20 ms. Joining concurrent creations into one delta would end that, and was not built.
+
 On twelve nodes, an idle node's time went to heartbeats and to the statuses for the controller's reports and the comparison of replicas. After a loss the
 reports come every second instead of every five. Reusing the report of an untouched replica was not tried: it also depends on its followers' health.
 

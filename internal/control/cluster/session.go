@@ -234,9 +234,12 @@ func (s *session) waitForPosition(ctx context.Context, expected catalog.Position
 
 // waitForLeaders returns once the local replicas of the logs from firstLog on know a leader or are removed.
 func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
-	for _, log := range state.LogsOn(s.identity.NodeID) {
+	for _, log := range slices.Backward(state.LogsOn(s.identity.NodeID)) {
+		if log.ID < firstLog {
+			break
+		}
 		replica := log.ReplicaOn(s.identity.NodeID)
-		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 && !s.Catalog().IsReplicaRemoved(log.ID, replica) {
+		for s.node.Leader(log.ID) == 0 && !s.Catalog().IsReplicaRemoved(log.ID, replica) {
 			if !timer.Wait(ctx, leaderPollInterval) {
 				return ctx.Err()
 			}
