@@ -14,6 +14,7 @@ type (
 	CursorUpdate   = shard.CursorUpdate
 	Leadership     = shard.Leadership
 	LogRead        = shard.LogRead
+	LogView        = shard.LogView
 	NotLeaderError = shard.NotLeaderError
 	ReadRequest    = reader.ReadRequest
 	ReadResult     = reader.ReadResult

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/shard"
+	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/query"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -18,7 +19,6 @@ import (
 type Replicas interface {
 	InspectReplica(ctx context.Context, log ids.LogID, isLinearizable bool, inspect func(*replica.Replica)) error
 	InspectAtOffset(ctx context.Context, log ids.LogID, offset uint64, inspect func(*replica.Replica)) error
-	CaptureViews(reads []shard.LogRead, maxBytes int) ([]shard.LogView, []error)
 	GetRecoveryPoints(log ids.LogID) shard.RecoveryPoints
 }
 
@@ -26,6 +26,7 @@ type Replicas interface {
 type Store interface {
 	GetAppliedEnd(log ids.LogID) (store.Position, error)
 	RunQuery(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
+	VisitBatches(log ids.LogID, from uint64, buffer []byte, visit func(*record.Batch) bool) error
 }
 
 // WAL has the payloads that the entry cache has evicted.

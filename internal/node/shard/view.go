@@ -16,7 +16,12 @@ type LogView struct {
 	Tail []checkpoint.CommittedEntry
 }
 
-// LogRead is one log's part of ReadLogs or WaitForAnyOffset.
+// NeedsDisk reports whether a read of v from offset from begins in the store or the WAL.
+func (v *LogView) NeedsDisk(from uint64) bool {
+	return from < v.AppliedOffset || (len(v.Tail) > 0 && v.Tail[0].IsEvicted())
+}
+
+// LogRead is one log's part of CaptureViews or WaitForAnyOffset.
 type LogRead struct {
 	Log      ids.LogID
 	From     uint64

@@ -74,6 +74,8 @@ type connection struct {
 	prefixBuffer   [frameLengthBytes + apiKeyBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
+	// borrowedBuffers return to weirv1.BufferPool once the response that is being built is encoded. They belong to the writer.
+	borrowedBuffers []*[]byte
 	// leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
 	leaderSearch     leaderSearch
 	catalogOutage    readGap
@@ -235,6 +237,7 @@ func (c *connection) answerRequest(ctx context.Context, pending *exchange) error
 	}
 	if response != nil {
 		c.encodeResponse(pending.header, response)
+		c.returnBuffers()
 		if err := c.checkOutputRoom(pending.header.key); err != nil {
 			c.output = nil
 			return err
@@ -267,6 +270,13 @@ func (c *connection) encodeResponse(header requestHeader, response kmsg.Response
 	output = response.AppendTo(output)
 	binary.BigEndian.PutUint32(output[start:], uint32(len(output)-start-frameLengthBytes))
 	*c.output = output
+}
+
+func (c *connection) returnBuffers() {
+	for _, buffer := range c.borrowedBuffers {
+		weirv1.BufferPool.Put(buffer)
+	}
+	c.borrowedBuffers = nil
 }
 
 func (c *connection) flush() error {

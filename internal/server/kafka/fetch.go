@@ -11,7 +11,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/server/kafka/batch"
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
@@ -27,12 +26,16 @@ type fetchCall struct {
 	server *Server
 	node   *node.Node
 	state  *catalog.State
+	// version is that of the request.
+	version int16
+	// borrowedBuffers is that of the connection.
+	borrowedBuffers *[]*[]byte
 	// reads continues each partition after the records in the element of responses with the same index.
 	reads     []node.LogRead
 	responses []*kmsg.FetchResponseTopicPartition
 	// sizeBytes is that of all batches so far, and is charged to the gateway.
 	sizeBytes int
-	// maxBytes limits sizeBytes, except for the response's first record.
+	// maxBytes limits sizeBytes, except for the response's first record or compressed batch.
 	maxBytes int
 	// isFinal means that a partition has failed, or has more records than fit.
 	isFinal bool
@@ -45,7 +48,9 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 		response.ErrorCode = kerr.FetchSessionIDNotFound.Code
 		return response
 	}
-	fetch := &fetchCall{server: s, node: sender.node, state: s.config.Cluster.Catalog()}
+	fetch := &fetchCall{
+		server: s, node: sender.node, state: s.config.Cluster.Catalog(), version: request.Version, borrowedBuffers: sender.borrowedBuffers,
+	}
 	defer func() { s.config.Gateway.ChargeResponse(-fetch.sizeBytes) }()
 	for _, topic := range request.Topics {
 		response.Topics = append(response.Topics, fetch.addTopic(sender, &topic))
@@ -122,68 +127,6 @@ func (f *fetchCall) dropUnconfirmedPartitions(ctx context.Context) {
 	}
 	f.reads = f.reads[:keptCount]
 	f.responses = f.responses[:keptCount]
-}
-
-// readPartitions adds about maxBytes of records, or less if the node has little memory for responses.
-func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget bool) {
-	gateway := f.server.config.Gateway
-	grantedBytes := gateway.ReserveResponse(maxBytes)
-	defer gateway.ChargeResponse(-grantedBytes)
-	hasBudget = grantedBytes > 0
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	f.node.ReadLogs(ctx, f.reads, grantedBytes, func(index int, result node.ReadResult, err error) {
-		if read := f.reads[index]; err == nil && read.From > result.EndOffset {
-			// A new leader may not yet know of all that its predecessor committed.
-			result, err = readOffsets(ctx, f.node, read.Log)
-			result.NextOffset = read.From
-			if err == nil && read.From > result.EndOffset {
-				err = kerr.OffsetOutOfRange
-			}
-		}
-		log := f.state.Log(f.reads[index].Log)
-		err = explainLostOffset(log, f.reads[index].From, err)
-		// A consumer from another history must validate its position, and not reset it as out of range.
-		err = cmp.Or(f.server.confirmHistory(f.node, log), err)
-		if err != nil {
-			f.failPartition(index, err)
-			return
-		}
-		// A read returns its first record however large, so concurrent reads can exceed their grants by far.
-		if len(result.Records) > 0 && gateway.CheckResponseRoom(result.Records[0].EncodedSize()) != nil {
-			result.Records = nil
-			result.NextOffset = f.reads[index].From
-			hasBudget = false
-		}
-		f.addRecords(index, &result, epoch.EncodeHistory(log.ComputeRecoveryGeneration()))
-	})
-	return hasBudget
-}
-
-func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch int32) {
-	response := f.responses[index]
-	response.HighWatermark = int64(result.EndOffset)
-	response.LastStableOffset = int64(result.EndOffset)
-	response.LogStartOffset = int64(result.FirstOffset)
-	fittingCount := batch.CountFittingRecords(result.Records, min(f.reads[index].MaxBytes, f.maxBytes-f.sizeBytes))
-	if f.sizeBytes == 0 {
-		fittingCount = max(fittingCount, 1)
-	} else if len(response.RecordBatches) == 0 && fittingCount == 0 {
-		// Otherwise busy partitions could delay a record above its partition's limit indefinitely.
-		fittingCount = min(batch.CountFittingRecords(result.Records, f.maxBytes-f.sizeBytes), 1)
-	}
-	if fittingCount < len(result.Records) {
-		result.NextOffset = result.Records[fittingCount].Offset
-		result.Records = result.Records[:fittingCount]
-	}
-	formerBytes := len(response.RecordBatches)
-	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records, leaderEpoch)
-	addedBytes := len(response.RecordBatches) - formerBytes
-	f.sizeBytes += addedBytes
-	f.server.config.Gateway.ChargeResponse(addedBytes)
-	f.reads[index].MaxBytes -= addedBytes
-	f.reads[index].From = result.NextOffset
-	f.isFinal = f.isFinal || result.NextOffset < result.EndOffset
 }
 
 // failPartition names no leader, because the response has no field for its address before version 16.

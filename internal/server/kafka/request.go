@@ -39,8 +39,9 @@ type call struct {
 	socket          server.Socket
 	// node is the local node, and not nil.
 	node *node.Node
-	// leaderSearch belongs to the connection's writer.
-	leaderSearch *leaderSearch
+	// leaderSearch and borrowedBuffers belong to the connection's writer.
+	leaderSearch    *leaderSearch
+	borrowedBuffers *[]*[]byte
 }
 
 // getMaxProduceBytes returns how much of a Produce request the node keeps. See produceTrimmer.
@@ -99,6 +100,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 		return c.startProduce(ctx, &sender, header, produceRequest, body)
 	}
 	sender.age = c.newRequestAge()
+	sender.borrowedBuffers = &c.borrowedBuffers
 	sender.queuedExchanges = c.exchanges
 	sender.clientID = string(clientID)
 	sender.mayBeLibrdkafka = c.mayBeLibrdkafka

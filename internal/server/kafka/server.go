@@ -52,6 +52,8 @@ type Server struct {
 	admin weirv1.AdminServiceClient
 	// workspaces holds those that are not in use.
 	workspaces chan *batch.Workspace
+	// fetchDecompressions bounds the batches that fetches are decompressing.
+	fetchDecompressions *semaphore.Weighted
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
 	admission     admissionQueues
@@ -73,6 +75,7 @@ func New(config Config) *Server {
 		warnings:   rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))
+	s.fetchDecompressions = semaphore.NewWeighted(decompressorCount)
 	for range decompressorCount {
 		s.workspaces <- new(batch.Workspace)
 	}

@@ -87,10 +87,7 @@ func (e *Engine) readView(id ids.LogID, read func(*view) error) error {
 // ErrNotLocal or ErrUnknownLog.
 func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int) (records []record.Stored, err error) {
 	err = e.readView(id, func(v *view) (err error) {
-		if from < v.firstOffset {
-			return fmt.Errorf("%w: offset=%d firstOffset=%d", store.ErrTrimmed, from, v.firstOffset)
-		}
-		if err := v.checkLocal(from); err != nil {
+		if err := v.checkReadable(from); err != nil {
 			return err
 		}
 		records, err = v.store.Read(store.Query{
@@ -99,6 +96,23 @@ func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int
 		return err
 	})
 	return records, err
+}
+
+// VisitBatches is store.Store.VisitBatches for the applied records. It fails like Read, and may repeat batches.
+func (e *Engine) VisitBatches(id ids.LogID, from uint64, buffer []byte, visit func(*record.Batch) bool) error {
+	return e.readView(id, func(v *view) error {
+		if err := v.checkReadable(from); err != nil {
+			return err
+		}
+		return v.store.VisitBatches(from, v.extent.End, buffer, visit)
+	})
+}
+
+func (v *view) checkReadable(offset uint64) error {
+	if offset < v.firstOffset {
+		return fmt.Errorf("%w: offset=%d firstOffset=%d", store.ErrTrimmed, offset, v.firstOffset)
+	}
+	return v.checkLocal(offset)
 }
 
 // FindOffsetByTime returns the first retained offset whose timestamp is at least timestamp. If no applied

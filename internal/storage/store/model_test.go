@@ -179,6 +179,21 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 		}
 		check(m.records[from:from+uint64(len(records))], records, err)
 
+		var batchRecords []record.Stored
+		err = s.VisitBatches(from, limit, make([]byte, 600), func(batch *record.Batch) bool {
+			copied, err := batch.CopyRecords(from, math.MaxInt32, math.MaxInt32)
+			require.NoError(t, err)
+			require.NoError(t, copied.VisitRecords(func(current *record.Stored) bool {
+				batchRecords = append(batchRecords, *current)
+				return true
+			}))
+			return true
+		})
+		// The reader of batches falls back to Read, so it need not pass damage before its first record.
+		if !errors.Is(err, ErrCorrupt) {
+			check(m.records[from:from+uint64(max(len(batchRecords), 1))], batchRecords, err)
+		}
+
 		timestamp := m.records[from].Timestamp
 		position, err := s.SeekTime(timestamp, 0, limit)
 		expected := first + uint64(slices.IndexFunc(m.records[first:], func(r record.Stored) bool { return r.Timestamp >= timestamp }))

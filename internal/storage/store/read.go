@@ -123,9 +123,8 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	readFrames := v.readFrames
 	result.isBulk = result.isBulk || size >= bulkReadBytes
 	if result.isBulk {
-		// The eighth covers the frame headers of all but small records, and so saves a second read.
 		readFrames = v.queryFramesInBulk
-		size = size + size/8 + alignmentBytes
+		size = uint64(ComputeBufferBytes(int(size)))
 	}
 	var recordErr error
 	last := from

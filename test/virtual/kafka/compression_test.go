@@ -205,3 +205,23 @@ func TestClusterVersion3StoresRecordsUncompressed(t *testing.T) {
 		require.Greater(t, getStoredBytes(t, c), uint64(100_000))
 	})
 }
+
+func TestFetchReturnsTheProducersBytesToClientsThatKnowTheCodec(t *testing.T) {
+	runWithAppendTimeLeader(t, func(t *testing.T, b broker) {
+		sent := compressBatch(t, newEventBatch(0, 10), kgo.ZstdCompression())
+		appendTime := b.produceBatch(sent).LogAppendTime
+		for _, version := range []int16{9, 10} {
+			request := newFetchRequest(topicName, 4)
+			request.Version = version
+			response := b.fetch(request)
+			require.Equal(t, version == 10, bytes.HasSuffix(response.RecordBatches, sent.Records))
+			fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: 4}, &response, kgo.DefaultDecompressor(), nil)
+			require.NoError(t, fetched.Err)
+			require.Len(t, fetched.Records, 6)
+			for index, actual := range fetched.Records {
+				require.Equal(t, createEvent(4+index).Value, actual.Value)
+				require.Equal(t, appendTime, actual.Timestamp.UnixMilli())
+			}
+		}
+	})
+}

@@ -154,11 +154,23 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+// encodeRecords returns the batches of the first count records, which fit into maxBytes.
+func encodeRecords(records []record.Stored, maxBytes int) (output []byte, count int) {
+	encoder := Encoder{MaxBytes: maxBytes}
+	for count < len(records) && encoder.addRecord(&records[count]) {
+		count++
+	}
+	encoder.Flush()
+	return encoder.Output, count
+}
+
 // requireRoundTrip parses the batches that a fetch of expected returns, and returns their number.
 func requireRoundTrip(t *testing.T, expected []record.Stored) (batchCount int) {
-	output := AppendBatches(nil, expected, 0)
-	require.Len(t, expected, CountFittingRecords(expected, len(output)))
-	require.Len(t, expected, CountFittingRecords(expected, len(output)-1)+1)
+	output, _ := encodeRecords(expected, math.MaxInt32)
+	_, count := encodeRecords(expected, len(output))
+	require.Len(t, expected, count)
+	_, count = encodeRecords(expected, len(output)-1)
+	require.Equal(t, max(len(expected)-1, 1), count)
 	var actual []record.Stored
 	for ; len(output) > 0; batchCount++ {
 		var envelope kmsg.RecordBatch
