@@ -29,6 +29,8 @@ type crashTest struct {
 	crashCount         int
 	// hasRollbackMark means that the run continues from a crash that kept a frame without any of its trailer.
 	hasRollbackMark bool
+	// isSalvaging means that Open is rewriting a torn frame. A crash after that write leaves its result, and no torn frame.
+	isSalvaging bool
 }
 
 // openAndCompare recovers fileSystem, which must hold every acknowledged batch and account for the rest.
@@ -53,7 +55,7 @@ func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 func (c *crashTest) compareWithModel(w *WAL, recovered *Recovered, number int) (model, error) {
 	expected := c.models[number]
 	err := errors.Join(expected.compareRecovered(recovered), expected.compareEntries(w))
-	if err == nil || number == c.acknowledgedNumber || !recovered.HasTornTail {
+	if err == nil || number == c.acknowledgedNumber || (!recovered.HasTornTail && !c.isSalvaging) {
 		return expected, err
 	}
 	return expected.compareSalvaged(c.models[c.acknowledgedNumber], w, recovered)
@@ -139,6 +141,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				copied, initial := openWAL(t, newTestOptions(fileSystem.CrashClone(nil)))
 				require.NoError(t, copied.Close())
 				c.hasRollbackMark = initial.IsRollbackPossible
+				c.isSalvaging = initial.HasTornTail
 				removeHook := c.installHook(fileSystem)
 				w, recovered, err := Open(newTestOptions(fileSystem))
 				require.NoError(t, err)
@@ -146,6 +149,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				current, err := c.compareWithModel(w, recovered, number)
 				require.NoError(t, err)
 				c.mutex.Lock()
+				c.isSalvaging = false
 				c.models[number] = current
 				c.models = c.models[:number+1]
 				c.acknowledgedNumber = number
