@@ -49,15 +49,15 @@ after the range. That reuses the local trim of a full disk, which the leader lat
 
 Three processes and the load generator on four shared cores, with data on a tmpfs and default limits but 2 GiB of memory. One follower is killed, the history
 is written, and the follower starts again beside 10,000 keyed appends/s of 4,000 bytes, or 40 MB/s. It is a spare once it replicates within 8 MB of the leader. Every
-record was read back, no append missed, and CPU steal was 0%. Memory limited the history to 2 GB, a tenth of S2.
+record was read back, no append missed, and CPU steal was at most 0.1%. Memory limited the history to 2 GB, a tenth of S2.
 
 | History | Follower's disk | A spare after | History complete after | Highest backlog |
 |---|---|---|---|---|
 | 20 MB, three runs | No limit | 0.17, 0.18, 0.22 s | 0.7 s | 17 MB |
 | 2,000 MB, three runs, alternating | No limit | 0.18, 0.24, 0.22 s | 2.0 to 2.3 s | 17 MB |
 | The same with v0.3.0, one run | No limit | 1.75 s | The same | 17 MB |
-| 200 MB | 95 MB/s, of which following takes 85 | 0.23 s | 37.5 s | 22 MB |
-| 1,000 MB in 100 logs, at 4 MB/s | 40 MB/s | 0.58 s | 20 to 30 MB/s | 22 MB |
+| 200 MB, three runs | 95 MB/s, of which following takes 85 | 0.23, 0.11, 0.16 s | 34.9 to 37.5 s | 33 MB |
+| 1,000 MB in 100 logs, at 4 MB/s, two runs | 40 MB/s | 0.58, 0.51 s | 38.2 s; the first ended earlier | 22 MB |
 
 The times without a limit include the start of the process. One run with 95 MB/s had the follower on a disk that other tests were using. It was paused three more
 times in 55 s, and was no spare in 6% of the samples, but its missing bytes fell from 331 to 22 MB. A run on that disk

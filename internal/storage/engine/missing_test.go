@@ -441,18 +441,20 @@ func TestPowerLossBeforeEachWriteOfATailItsPiecesAndAJoin(t *testing.T) {
 	r.source.applyUpTo(testLog, h, h.getLastIndex())
 	expectedHash := r.source.requireHistory(testLog, h)
 
-	for _, current := range crashes {
-		r.n = startNode(t, current.fs)
-		r.n.open(testLog)
-		require.GreaterOrEqual(t, len(r.listStoredOffsets()), current.storedCount)
-		r.n.applyUpTo(testLog, h, h.getLastIndex())
-		r.n.requireKeys(r.source)
-		r.n.fillHistory(r.source)
-		r.join()
-		require.Equal(t, expectedHash, r.n.requireHistory(testLog, h))
-		r.n.close()
+	for index, current := range crashes {
+		t.Run(fmt.Sprint("write=", index), func(t *testing.T) {
+			t.Parallel()
+			restarted := &tailRun{t: t, h: h, n: startNode(t, current.fs)}
+			n := restarted.n
+			n.open(testLog)
+			require.GreaterOrEqual(t, len(restarted.listStoredOffsets()), current.storedCount)
+			n.applyUpTo(testLog, h, h.getLastIndex())
+			n.requireKeys(r.source)
+			n.fillHistory(r.source)
+			restarted.join()
+			require.Equal(t, expectedHash, n.requireHistory(testLog, h))
+		})
 	}
-	t.Logf("crashCount=%d", len(crashes))
 }
 
 var tailSeedCount = flag.Uint64("tail-seeds", 6, "number of random runs of a replica with missing ranges")
