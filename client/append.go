@@ -104,6 +104,10 @@ func (c *Client) submitAppend(
 		callback(AppendResult{}, err)
 		return nil
 	}
+	var compressedRecords []byte
+	if c.config.compressionEnabled && requestBytes >= minCompressedBytes {
+		compressedRecords = c.compressors.compressRecords(batch.Records)
+	}
 	now := c.getTime()
 	c.closedLoop.recordSubmission(now)
 	deadline := now + c.config.appendTimeout
@@ -111,12 +115,13 @@ func (c *Client) submitAppend(
 		deadline = min(deadline, contextDeadline.Sub(c.startTime))
 	}
 	pending := &pendingAppend{
-		producer:    c.getProducer(log),
-		batch:       batch,
-		callback:    callback,
-		bufferBytes: int64(requestBytes) + appendOverheadBytes,
-		submitTime:  now,
-		deadline:    deadline,
+		producer:          c.getProducer(log),
+		batch:             batch,
+		compressedRecords: compressedRecords,
+		callback:          callback,
+		bufferBytes:       int64(requestBytes) + appendOverheadBytes,
+		submitTime:        now,
+		deadline:          deadline,
 	}
 	pending.producer.submitAppend(pending)
 	return pending
@@ -160,11 +165,8 @@ func (b *Batch) validate() (requestBytes int, err error) {
 // computeRecordBytes returns the size that a node compares with its limit.
 func (b *Batch) computeRecordBytes() int {
 	records := make([]record.Record, len(b.Records))
-	for index, source := range b.Records {
-		records[index] = record.Record{Key: source.Key, Value: source.Value, HasNullValue: source.NullValue}
-		for _, header := range source.Headers {
-			records[index].Headers.Add(header.Key, header.Value)
-		}
+	for index := range b.Records {
+		b.Records[index].convert(&records[index])
 	}
 	return record.BatchSize(records)
 }
@@ -193,12 +195,14 @@ const (
 type pendingAppend struct {
 	producer *producer
 	// batchMutex lets a session read batch without the producer's mutex. Replacing batch takes both.
-	batchMutex  sync.Mutex
-	batch       Batch
-	callback    func(AppendResult, error)
-	bufferBytes int64
-	submitTime  time.Duration
-	deadline    time.Duration
+	batchMutex sync.Mutex
+	batch      Batch
+	// compressedRecords, if not nil, can be sent instead of batch.Records, and is replaced with them.
+	compressedRecords []byte
+	callback          func(AppendResult, error)
+	bufferBytes       int64
+	submitTime        time.Duration
+	deadline          time.Duration
 
 	state appendState
 	// numbered is true while the append holds sequence in the producer's current epoch.
@@ -238,6 +242,7 @@ func (a *pendingAppend) releaseBatch() {
 	}
 	a.batchMutex.Lock()
 	a.batch = kept
+	a.compressedRecords = nil
 	a.batchMutex.Unlock()
 }
 

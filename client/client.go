@@ -40,6 +40,7 @@ type Client struct {
 	hasUnreportedMisses atomic.Bool
 	registrations       weirv1.RegistrationPolicy
 	closed              atomic.Bool
+	compressors         compressorPool
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
 	_             cpu.CacheLinePad

@@ -49,9 +49,10 @@ type appendEnvelope struct {
 	recoveryGeneration uint32
 	timeout            time.Duration
 	// sendTimeMs is the start of timeout on the node's clock.
-	sendTimeMs   uint64
-	minKeyWindow time.Duration
-	isOpenLoop   bool
+	sendTimeMs        uint64
+	minKeyWindow      time.Duration
+	isOpenLoop        bool
+	allowsCompression bool
 	// A producerID of 0 sends the append without a sequence number.
 	producerID          uint64
 	epoch               uint32
@@ -127,7 +128,12 @@ func prefetchBatches(attempts []unsentAttempt) {
 func (e *batchEncoder) encodeAppend(
 	target *encodedBatch, unsent *unsentAttempt, batch *Batch, remainingBytes int,
 ) *encodedBatch {
+	var compressedRecords []byte
+	if unsent.envelope.allowsCompression {
+		compressedRecords = unsent.pending.compressedRecords
+	}
 	e.fillMessage(unsent.requestID, &unsent.envelope, batch)
+	e.fillRecords(batch.Records, compressedRecords)
 	size := e.message.SizeVT()
 	if target == nil || min(cap(*target), batchBytes)-len(*target) < fieldPrefixBytes+size {
 		// gRPC bounds its queue by length, not capacity, so the capacity must be near the final length.
@@ -143,14 +149,22 @@ func (e *batchEncoder) encodeAppend(
 		record.Value = nil
 		record.Headers = nil
 	}
+	e.message.CompressedRecords = nil
 	return target
 }
 
-func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, batch *Batch) {
-	for len(e.records) < len(batch.Records) {
+// fillRecords gives the message compressedRecords, or records if that is nil.
+func (e *batchEncoder) fillRecords(records []Record, compressedRecords []byte) {
+	e.message.CompressedRecords = compressedRecords
+	e.message.CompressedRecordCount = 0
+	if compressedRecords != nil {
+		e.message.CompressedRecordCount = uint32(len(records))
+		records = nil
+	}
+	for len(e.records) < len(records) {
 		e.records = append(e.records, &weirv1.Record{})
 	}
-	for index, source := range batch.Records {
+	for index, source := range records {
 		record := e.records[index]
 		record.Key = source.Key
 		record.Value = source.Value
@@ -159,6 +173,10 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 			record.Headers = append(record.Headers, &weirv1.Header{Key: header.Key, Value: header.Value})
 		}
 	}
+	e.message.Records = e.records[:len(records)]
+}
+
+func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, batch *Batch) {
 	message := &e.message
 	message.RequestId = requestID
 	message.Log = envelope.log
@@ -169,7 +187,6 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	message.RecoveryGeneration = envelope.recoveryGeneration
 	message.SendTimeMs = envelope.sendTimeMs
 	message.IsOpenLoop = envelope.isOpenLoop
-	message.Records = e.records[:len(batch.Records)]
 	message.IdempotencyKey = batch.IdempotencyKey
 	message.ExpectedOffset = batch.ExpectedOffset
 	message.Producer = nil

@@ -34,16 +34,17 @@ const DefaultDirectRate = 200
 type Option func(*config)
 
 type config struct {
-	appendTimeout  time.Duration
-	requestTimeout time.Duration
-	silenceTimeout time.Duration
-	batchInterval  time.Duration
-	bufferBytes    int64
-	directRate     float64
-	retriesEnabled bool
-	tls            *tls.Config
-	authorityPath  string
-	token          string
+	appendTimeout      time.Duration
+	requestTimeout     time.Duration
+	silenceTimeout     time.Duration
+	batchInterval      time.Duration
+	bufferBytes        int64
+	directRate         float64
+	retriesEnabled     bool
+	compressionEnabled bool
+	tls                *tls.Config
+	authorityPath      string
+	token              string
 	// dial is nil without WithDialer.
 	dial func(context.Context, string) (net.Conn, error)
 }
@@ -90,6 +91,12 @@ func WithBufferBytes(limitBytes int64) Option {
 	return func(c *config) { c.bufferBytes = limitBytes }
 }
 
+// WithCompression says whether an append of at least 16 KiB is sent and stored with zstd, if that saves a quarter of its bytes
+// and the cluster has version 4. The goroutine that submits the append compresses it. The default is true.
+func WithCompression(isEnabled bool) Option {
+	return func(c *config) { c.compressionEnabled = isEnabled }
+}
+
 // WithoutRetries makes each append fail at its first busy or unknown result, and sends appends without
 // sequence numbers, so that a redirect can reorder them. It is off by default because a failover then
 // fails appends. Turn it on to measure a server's overload behaviour; see journal/client-retries.md.
@@ -126,13 +133,14 @@ const maxAppendTimeout = math.MaxUint32 * time.Millisecond
 
 func newConfig(options []Option) (config, error) {
 	c := config{
-		appendTimeout:  weirv1.DefaultAppendTimeout,
-		requestTimeout: 10 * time.Second,
-		silenceTimeout: 500 * time.Millisecond,
-		batchInterval:  DefaultBatchInterval,
-		bufferBytes:    256 << 20,
-		retriesEnabled: true,
-		directRate:     DefaultDirectRate,
+		appendTimeout:      weirv1.DefaultAppendTimeout,
+		requestTimeout:     10 * time.Second,
+		silenceTimeout:     500 * time.Millisecond,
+		batchInterval:      DefaultBatchInterval,
+		bufferBytes:        256 << 20,
+		retriesEnabled:     true,
+		compressionEnabled: true,
+		directRate:         DefaultDirectRate,
 	}
 	for _, option := range options {
 		option(&c)

@@ -68,8 +68,8 @@ type session struct {
 	hasNamedCluster atomic.Bool
 	// hasManyClients is that of the latest response.
 	hasManyClients atomic.Bool
-	// checksKeyWindows means that the cluster knows StreamAppend.min_key_window_ms.
-	checksKeyWindows atomic.Bool
+	// hasClusterVersion4 means that the cluster knows StreamAppend.min_key_window_ms and compressed_records.
+	hasClusterVersion4 atomic.Bool
 	// nextLogID is that of the latest response.
 	nextLogID atomic.Uint64
 	// transmitTime is the latest time.Duration at which the node responded while a probe had been on its way for the
@@ -192,6 +192,7 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	s.wasUsed = true
 	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
 	unsent.envelope.isOpenLoop = isOpenLoop
+	unsent.envelope.allowsCompression = s.hasClusterVersion4.Load()
 	if s.unsentBytes == 0 {
 		s.startWatchdog()
 		isSent := s.trySendInline(&unsent, now)
@@ -225,7 +226,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 		response.IsOverloaded || response.HasManyClients || response.IsEntry
 	s.isEntry.Store(response.IsEntry)
 	s.nextLogID.Store(response.NextLogId)
-	s.checksKeyWindows.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
+	s.hasClusterVersion4.Store(ids.ClusterVersion(response.ClusterVersion) >= ids.ClusterVersion4)
 	s.adjustOverloadInterval(response.IsOverloaded && response.IsEntry)
 	s.publisherCount.Store(int64(response.PublisherCount))
 	s.streamCount = int(response.StreamCount)
@@ -292,7 +293,7 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	for _, named := range response.otherFields.Routes {
 		s.node.client.getProducer(named.Log).route.applyLookup(named, now)
 	}
-	if response.otherFields.HasManyClients && s.checksKeyWindows.Load() {
+	if response.otherFields.HasManyClients && s.hasClusterVersion4.Load() {
 		s.node.client.entries.recordCrowding()
 	}
 	deliverResults(answered, response.results)

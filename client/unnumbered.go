@@ -29,7 +29,7 @@ var errExpiringKey = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITI
 // canRelyOnKey reports whether pending needs no number. The log does not remember a failed condition by its key.
 func (p *producer) canRelyOnKey(pending *pendingAppend, now time.Duration) bool {
 	return len(p.queue) == 1 && now >= p.numberedUntil && pending.batch.IdempotencyKey != "" &&
-		pending.batch.ExpectedOffset == nil && p.target.session.checksKeyWindows.Load()
+		pending.batch.ExpectedOffset == nil && p.target.session.hasClusterVersion4.Load()
 }
 
 // recordAttemptExpiry notes that an attempt of pending may be proposed until expiry.

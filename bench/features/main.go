@@ -99,7 +99,7 @@ func runBenchmark(ctx context.Context, settings options) (err error) {
 		return err
 	}
 	defer b.cluster.Stop()
-	b.client, err = client.New(b.cluster.Addresses(), client.WithAppendTimeout(appendTimeout))
+	b.client, err = client.New(b.cluster.Addresses(), client.WithAppendTimeout(appendTimeout), client.WithCompression(false))
 	if err != nil {
 		return err
 	}

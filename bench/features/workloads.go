@@ -77,7 +77,7 @@ func listWorkloads(settings options) []workload {
 }
 
 func newLoadClient(cluster *devcluster.Cluster) (*client.Client, error) {
-	return client.New(cluster.Addresses(), client.WithBufferBytes(workloadBufferBytes))
+	return client.New(cluster.Addresses(), client.WithBufferBytes(workloadBufferBytes), client.WithCompression(false))
 }
 
 func newStreamAppender(cluster *devcluster.Cluster) (loadgen.Appender, error) {

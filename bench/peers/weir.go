@@ -129,7 +129,7 @@ func (c *weirCluster) createLogs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.client, err = client.New(addresses, append(credentials, client.WithBufferBytes(1<<30))...)
+	c.client, err = client.New(addresses, append(credentials, client.WithBufferBytes(1<<30), client.WithCompression(false))...)
 	if err != nil {
 		return err
 	}

@@ -17,9 +17,10 @@ const (
 	compressedHeaderBytes = 34
 	keyHashBytes          = 4
 	producerTimesFlag     = 1
+	implicitFlag          = 2
 )
 
-// decompressors serves the readers of stored batches, whose callers bound their number.
+// decompressors relies on the callers to bound the number in use.
 var decompressors = sync.Pool{New: func() any { return new(Decompressor) }}
 
 // Compressed is a producer's compressed records, together with what replicas need to deduplicate and index them without
@@ -29,9 +30,11 @@ type Compressed struct {
 	// HasProducerTimes means that each record's ProducerTime is BaseTime plus its timestamp delta. MaxTime is the highest.
 	HasProducerTimes  bool
 	BaseTime, MaxTime int64
+	// IsImplicit means that weir's client has chosen the codec, which Kafka's consumers therefore need not have.
+	IsImplicit bool
 	// ContentHash is the HashContents of the same records without compression.
 	ContentHash uint64
-	// Data expands to ExpandedBytes of records in Kafka's encoding, whose offset deltas count from 0.
+	// Data expands to ExpandedBytes of records in Kafka's encoding. Unless IsImplicit, their offset deltas count from 0.
 	Data          []byte
 	ExpandedBytes int
 	// keyHashes has the HashKey of each distinct key, in ascending order.
@@ -50,6 +53,9 @@ func (c *Compressed) Append(body []byte) []byte {
 	if c.HasProducerTimes {
 		flags = producerTimesFlag
 	}
+	if c.IsImplicit {
+		flags |= implicitFlag
+	}
 	order := binary.LittleEndian
 	body = append(body, byte(c.Codec), flags)
 	body = order.AppendUint32(order.AppendUint32(body, uint32(c.ExpandedBytes)), uint32(len(c.keyHashes)/keyHashBytes))
@@ -61,13 +67,14 @@ func (c *Compressed) Append(body []byte) []byte {
 // DecodeCompressed is the inverse of Compressed.Append. The result aliases body, and is zero after an error.
 func DecodeCompressed(body []byte) (Compressed, error) {
 	order := binary.LittleEndian
-	if len(body) < compressedHeaderBytes || body[1]&^producerTimesFlag != 0 ||
+	if len(body) < compressedHeaderBytes || body[1]&^(producerTimesFlag|implicitFlag) != 0 ||
 		uint64(order.Uint32(body[6:]))*keyHashBytes > uint64(len(body)-compressedHeaderBytes) {
 		return Compressed{}, fmt.Errorf("%w: invalid header in a compressed batch of %d bytes", ErrMalformed, len(body))
 	}
 	dataStart := compressedHeaderBytes + int(order.Uint32(body[6:]))*keyHashBytes
 	return Compressed{
-		Codec: Codec(body[0]), HasProducerTimes: body[1] == producerTimesFlag, ExpandedBytes: int(order.Uint32(body[2:])),
+		Codec: Codec(body[0]), ExpandedBytes: int(order.Uint32(body[2:])),
+		HasProducerTimes: body[1]&producerTimesFlag != 0, IsImplicit: body[1]&implicitFlag != 0,
 		BaseTime: int64(order.Uint64(body[10:])), MaxTime: int64(order.Uint64(body[18:])), ContentHash: order.Uint64(body[26:]),
 		keyHashes: body[compressedHeaderBytes:dataStart], Data: body[dataStart:],
 	}, nil
@@ -90,6 +97,10 @@ func (c *Compressed) visitRecords(visit func(*Record) bool) error {
 	if err != nil {
 		return err
 	}
+	return c.visitExpandedRecords(expanded, visit)
+}
+
+func (c *Compressed) visitExpandedRecords(expanded []byte, visit func(*Record) bool) error {
 	current := Record{HasProducerTime: c.HasProducerTimes}
 	for reader := (kbin.Reader{Src: expanded}); len(reader.Src) > 0; {
 		deltas, isValid := ReadKafkaRecord(&reader, &current)

@@ -326,19 +326,21 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 			a.forwardAppend(state, request, nowMs, queueDelay)
 		default:
 			batch = append(batch, node.Append{
-				Log:                ids.LogID(request.LogId),
-				Records:            request.Records,
-				IdempotencyKey:     request.IdempotencyKey,
-				ExpectedOffset:     request.ExpectedOffset,
-				Producer:           request.Producer,
-				RecoveryGeneration: request.RecoveryGeneration,
-				Timeout:            computeStreamTimeout(state, request, nowMs),
-				TimeoutStart:       a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
-				SendTime:           a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
-				MinKeyWindow:       time.Duration(request.MinKeyWindowMs) * time.Millisecond,
-				IsOpenLoop:         request.IsOpenLoop,
-				RequestID:          request.RequestId,
-				Origin:             a.service.chargeAppend(caller, queueDelay),
+				Log:                   ids.LogID(request.LogId),
+				Records:               request.Records,
+				CompressedRecords:     request.CompressedRecords,
+				CompressedRecordCount: request.CompressedRecordCount,
+				IdempotencyKey:        request.IdempotencyKey,
+				ExpectedOffset:        request.ExpectedOffset,
+				Producer:              request.Producer,
+				RecoveryGeneration:    request.RecoveryGeneration,
+				Timeout:               computeStreamTimeout(state, request, nowMs),
+				TimeoutStart:          a.service.clock.startTime.Add(time.Duration(nowMs) * time.Millisecond),
+				SendTime:              a.service.clock.convertSendTime(nowMs, request.SendTimeMs),
+				MinKeyWindow:          time.Duration(request.MinKeyWindowMs) * time.Millisecond,
+				IsOpenLoop:            request.IsOpenLoop,
+				RequestID:             request.RequestId,
+				Origin:                a.service.chargeAppend(caller, queueDelay),
 			})
 		}
 	}

@@ -61,7 +61,7 @@ func startCluster(t *testing.T, directory string) *testCluster {
 			}
 		}
 	})
-	connected, err := client.New(cluster.Addresses(), client.WithAppendTimeout(waitTimeout),
+	connected, err := client.New(cluster.Addresses(), client.WithCompression(false), client.WithAppendTimeout(waitTimeout),
 		client.WithRequestTimeout(waitTimeout))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connected.Close() })

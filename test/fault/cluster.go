@@ -120,7 +120,7 @@ func (r *Run) AddNode() *Node {
 
 // NewClient returns a client of the cluster, which is closed when the run ends.
 func (r *Run) NewClient(options ...client.Option) *client.Client {
-	created, err := client.New(r.Cluster.Addresses(), options...)
+	created, err := client.New(r.Cluster.Addresses(), append(options, client.WithCompression(false))...)
 	r.CheckError(err, "create a client")
 	r.AddCleanup(func() { _ = created.Close() })
 	return created

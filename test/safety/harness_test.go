@@ -83,7 +83,9 @@ func (c *testCluster) dialLogService(node *devcluster.Node) weirv1.LogServiceCli
 // newClient returns a Go client with admin rights.
 func (c *testCluster) newClient(options ...client.Option) *client.Client {
 	c.t.Helper()
-	weirClient, err := client.New(c.Addresses(), append(c.ClientOptions(), options...)...)
+	// Tests fill disks and limits with repeated bytes.
+	defaults := append(c.ClientOptions(), client.WithCompression(false))
+	weirClient, err := client.New(c.Addresses(), append(defaults, options...)...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = weirClient.Close() })
 	return weirClient

@@ -23,6 +23,7 @@ func (c *Cluster) NewClient(host string, options ...client.Option) *client.Clien
 	sockets := c.Network.StartProcess(host)
 	defaults := []client.Option{
 		client.WithDialer(sockets.Dial), client.WithTLS(c.access.tlsConfig), client.WithToken(c.access.adminToken),
+		client.WithCompression(false), // Tests fill disks, backlogs and links with repeated bytes.
 	}
 	created, err := client.New(c.listAddresses(), append(defaults, options...)...)
 	require.NoError(c.t, err)

@@ -625,9 +625,14 @@ type StreamAppend struct {
 	LogIdLimit uint64 `protobuf:"varint,13,opt,name=log_id_limit,json=logIdLimit,proto3" json:"log_id_limit,omitempty"`
 	// The publisher follows AppendStreamResponse.batch_period_ms, and a longer latency does not lower its rate. A node
 	// begins to batch at a lower load if most appends have this.
-	IsOpenLoop    bool `protobuf:"varint,14,opt,name=is_open_loop,json=isOpenLoop,proto3" json:"is_open_loop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOpenLoop bool `protobuf:"varint,14,opt,name=is_open_loop,json=isOpenLoop,proto3" json:"is_open_loop,omitempty"`
+	// Replaces records, and is stored as it is: zstd of compressed_record_count records in the encoding of Kafka's record
+	// batches of magic 2, whose deltas are ignored. The size limit applies as without compression. It needs a cluster_version
+	// of at least 4.
+	CompressedRecords     []byte `protobuf:"bytes,15,opt,name=compressed_records,json=compressedRecords,proto3" json:"compressed_records,omitempty"`
+	CompressedRecordCount uint32 `protobuf:"varint,16,opt,name=compressed_record_count,json=compressedRecordCount,proto3" json:"compressed_record_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
@@ -756,6 +761,20 @@ func (x *StreamAppend) GetIsOpenLoop() bool {
 		return x.IsOpenLoop
 	}
 	return false
+}
+
+func (x *StreamAppend) GetCompressedRecords() []byte {
+	if x != nil {
+		return x.CompressedRecords
+	}
+	return nil
+}
+
+func (x *StreamAppend) GetCompressedRecordCount() uint32 {
+	if x != nil {
+		return x.CompressedRecordCount
+	}
+	return 0
 }
 
 // AppendStreamResponse without results is a heartbeat.
@@ -2577,7 +2596,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\\\n" +
 	"\x13AppendStreamRequest\x12/\n" +
 	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\fR\x05probe\"\x9b\x04\n" +
+	"\x05probe\x18\x02 \x01(\fR\x05probe\"\x82\x05\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -2599,7 +2618,9 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\flog_id_limit\x18\r \x01(\x04R\n" +
 	"logIdLimit\x12 \n" +
 	"\fis_open_loop\x18\x0e \x01(\bR\n" +
-	"isOpenLoopB\x12\n" +
+	"isOpenLoop\x12-\n" +
+	"\x12compressed_records\x18\x0f \x01(\fR\x11compressedRecords\x126\n" +
+	"\x17compressed_record_count\x18\x10 \x01(\rR\x15compressedRecordCountB\x12\n" +
 	"\x10_expected_offset\"\xd6\x05\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +

@@ -31,7 +31,8 @@ func (o *globalOptions) newClientOf(servers []string, extraOptions ...client.Opt
 	if err != nil {
 		return nil, err
 	}
-	options := []client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}
+	// The sizes that `weir bench` reports are those that the cluster writes, whatever the values.
+	options := []client.Option{client.WithTLS(tlsConfig), client.WithToken(token), client.WithCompression(false)}
 	if o.credentials.certificateDirectory == "" {
 		options = append(options, client.WithAuthorityFile(o.credentials.authorityPath))
 	}

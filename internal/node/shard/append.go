@@ -30,6 +30,9 @@ type Append struct {
 	IdempotencyKey string
 	ExpectedOffset *uint64
 	Producer       *weirv1.Producer
+	// CompressedRecords and CompressedRecordCount are those of weirv1.StreamAppend.
+	CompressedRecords     []byte
+	CompressedRecordCount uint32
 	// Batch, if not nil, replaces Records and Producer.
 	Batch Batch
 	// RecoveryGeneration is the highest that the client has seen.
@@ -187,7 +190,7 @@ func (a *Append) estimateBytes() (sizeBytes int) {
 	for _, source := range a.Records {
 		sizeBytes += source.SizeVT()
 	}
-	return sizeBytes
+	return sizeBytes + len(a.CompressedRecords)
 }
 
 func convertProducer(producer *weirv1.Producer) sequencer.Producer {
@@ -208,6 +211,9 @@ func (set *Set) encodeAppend(request *Append) ([]byte, error) {
 	if request.Batch != nil {
 		return set.encodeBatch(request)
 	}
+	if request.CompressedRecordCount > 0 {
+		return set.encodeCompressed(request)
+	}
 	if len(request.Records) == 0 {
 		return nil, newInvalidError("an append needs at least one record")
 	}
@@ -226,15 +232,7 @@ func (set *Set) encodeAppend(request *Append) ([]byte, error) {
 		}
 		records = append(records, converted)
 	}
-	header := sequencer.Header{
-		RecordCount: uint32(len(records)),
-		Key:         sequencer.HashKey(request.IdempotencyKey),
-		Producer:    convertProducer(request.Producer),
-	}
-	header.Producer.KeepsOutcome = request.Producer.GetKeepsDuplicateFlag() && header.Producer.ID != 0 && header.HasKey()
-	if request.ExpectedOffset != nil {
-		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
-	}
+	header := request.buildHeader(uint32(len(records)))
 	data, err := set.allocatePayload(request.Log, &header, record.BatchSize(records))
 	if err != nil {
 		return nil, err
@@ -242,11 +240,26 @@ func (set *Set) encodeAppend(request *Append) ([]byte, error) {
 	return record.AppendBatch(data, records), nil
 }
 
+func (a *Append) buildHeader(recordCount uint32) sequencer.Header {
+	header := sequencer.Header{RecordCount: recordCount, Key: sequencer.HashKey(a.IdempotencyKey), Producer: convertProducer(a.Producer)}
+	header.Producer.KeepsOutcome = a.Producer.GetKeepsDuplicateFlag() && header.Producer.ID != 0 && header.HasKey()
+	if a.ExpectedOffset != nil {
+		header.HasExpectedOffset, header.ExpectedOffset = true, *a.ExpectedOffset
+	}
+	return header
+}
+
+func (set *Set) checkRecordBytes(log ids.LogID, sizeBytes int) error {
+	if sizeBytes > set.config.MaxAppendBytes && log != ids.CatalogLog {
+		return newInvalidError("the append's records take %d bytes, the limit is %d", sizeBytes, set.config.MaxAppendBytes)
+	}
+	return nil
+}
+
 // allocatePayload returns the encoded header, with capacity for records of sizeBytes.
 func (set *Set) allocatePayload(log ids.LogID, header *sequencer.Header, sizeBytes int) ([]byte, error) {
-	if sizeBytes > set.config.MaxAppendBytes && log != ids.CatalogLog {
-		return nil, newInvalidError("the append's records take %d bytes, the limit is %d",
-			sizeBytes, set.config.MaxAppendBytes)
+	if err := set.checkRecordBytes(log, sizeBytes); err != nil {
+		return nil, err
 	}
 	var headerStorage [sequencer.MaxHeaderBytes]byte
 	encodedHeader := sequencer.AppendHeader(headerStorage[:0], header)

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/saltmarsh/weir/internal/core/sequencer"
+import (
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/record"
+)
 
 // Batch holds the validated records of an append in another protocol's format, which are converted straight into the
 // entry once the append is admitted.
@@ -25,4 +28,25 @@ func (set *Set) encodeBatch(request *Append) ([]byte, error) {
 		return nil, err
 	}
 	return request.Batch.AppendRecords(data), nil
+}
+
+// encodeCompressed validates request.CompressedRecords. It follows the admission, so a refusal decompresses nothing.
+func (set *Set) encodeCompressed(request *Append) ([]byte, error) {
+	if len(request.Records) > 0 {
+		return nil, newInvalidError("an append has both records and compressed_records")
+	}
+	compressed, uncompressedBytes, err := record.ParseImplicit(request.CompressedRecords, request.CompressedRecordCount, set.config.MaxAppendBytes)
+	if err != nil {
+		return nil, newInvalidError("compressed_records: %v", err)
+	}
+	if err := set.checkRecordBytes(request.Log, uncompressedBytes); err != nil {
+		return nil, err
+	}
+	header := request.buildHeader(request.CompressedRecordCount)
+	header.IsCompressed = true
+	data, err := set.allocatePayload(request.Log, &header, compressed.EncodedSize())
+	if err != nil {
+		return nil, err
+	}
+	return compressed.Append(data), nil
 }

@@ -126,7 +126,7 @@ func (r *partitionRead) addBatch(ctx context.Context, stored *record.Batch) (isC
 	if err != nil {
 		return false, err
 	}
-	if compressed.Codec != record.CodecZstd || r.call.version >= minZstdFetchVersion {
+	if !compressed.IsImplicit && (compressed.Codec != record.CodecZstd || r.call.version >= minZstdFetchVersion) {
 		r.allocateOutput(stored, len(stored.Body))
 		return r.encoder.AddCompressed(stored, &compressed), nil
 	}

@@ -45,7 +45,7 @@ func (s *scenario) startClients(seed uint64) (stopClients func()) {
 	}
 	s.startManyPublishers(ctx, seed, &calls)
 	for index, host := range clientHosts {
-		goClient := s.NewClient(host, client.WithRequestTimeout(requestTimeout))
+		goClient := s.NewClient(host, client.WithRequestTimeout(requestTimeout), client.WithCompression(true))
 		writer := s.history.AddWriter(valueBytes, true)
 		repeatCall(appendInterval, func(random *rand.Rand) {
 			log := drawElement(random, s.logs...)
@@ -69,8 +69,14 @@ func (s *scenario) startClients(seed uint64) (stopClients func()) {
 	}
 }
 
+// largeHeaders make the Go client compress an append; see compressibleHeaders. About one in 32 has them.
+var largeHeaders = []client.Header{{Key: "padding", Value: make([]byte, 16<<10)}}
+
 func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer, log *logState, hasKey bool, calls *sync.WaitGroup) {
 	operation, record := s.beginAppend(writer, log)
+	if log.hasAgeLimit() && record.Value[valueBytes-1] < 8 {
+		record.Headers = largeHeaders
+	}
 	batch := client.Batch{Records: []client.Record{record}}
 	if hasKey {
 		batch.IdempotencyKey = fmt.Sprint(s.history.IdentifyValue(record.Value))
