@@ -57,6 +57,27 @@ lost spare, a second absent node and a return are one case.
   uses the verdict that lasts half a second.
 - **Tests of forced operations** stop a voter for 15 s so that it lags. With loans 14 of them had another set of replicas, so that package runs without loans, and the seeded runs cover both together.
 
+## Results
+
+Nine real nodes in three zones shared four cores of a machine with a load of 40 to 70. Every record was read back. Each row is one run, unless it has several figures.
+
+| Case | Result |
+|---|---|
+| The leader's node is killed, with 5, 21, 23, 401 and 401 MB | Every log has a spare after 11.0, 10.9, 10.9, 11.2 and 14.8 s, with under 0.1 MB copied. A second kill at 30 s missed 0 of 13,500 appends |
+| Two kills 35 s apart, with keys and 401 MB on disks of 4 and 10 MB/s | 0 of 3,750 missed in each. At 10 MB/s the second loan voted 106 s later |
+| All three holders are down | A read gets `TIMEOUT` with its reason, and succeeds 1.1 s after one returns. All three stayed listed |
+| One of twelve nodes returns 2.6 s into the repair of its 450 MB, on disks of 40 MB/s | 347 MB copied at first, and **197 MB** in the end, where the target is a quarter |
+| The same on disks of 10 MB/s | 55 MB |
+
+That repair takes only 4 s in all, so the return comes after most of it. Faster rounds during a fetch changed nothing by themselves: the controller then reacted in 0.3 s, but
+running fetches went on to the end of their pieces. Cancelling them gave the gain. The rest is copied before the node is back.
+
+Two things cost more than before:
+
+- A replica that votes writes each new record twice, so its history converges at R − 2W on a disk of rate R, where a whole snapshot had R − W. With R = 2.5 W and small batches it gained
+  only 0.15 W. `--throttle-writers` acts only while a transfer lasts, so with it a voter takes no tail.
+- After a second loss both replicas on loan fetch from the one survivor, although either would do for H1. Fetching one at a time should halve the wait for the second spare. It was not tried.
+
 ## A full follower
 
 With one node lost, a follower whose disk filled while an append was on its way refused it, and every trim and change of voters waited behind it. Credit for any append that a quorum

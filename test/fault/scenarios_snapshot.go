@@ -97,7 +97,7 @@ func (u *catchUp) waitForHistory(r *Run) {
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
 	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
 	// C pauses at its start and after its restart. Each further pause on its saturated disk skips up to a backlog limit.
-	u.missedBytes += max(r.FetchCounter(MetricPauses, u.c)-2, 0) * int64(r.getBacklogLimit())
+	u.missedBytes += max(r.FetchCounter(MetricPauses, u.c)-2, 0) * r.getBacklogLimit()
 	// A large deficit would mean that the counter misses bytes.
 	r.Require(receivedBytes >= int64(u.initialBytes)*9/10 && receivedBytes <= (u.neededBytes+u.missedBytes)*102/100,
 		"bytes received exceed bytes needed by <= 2% (I7)", "%s received, %s needed, and %s missed in interruptions",
