@@ -21,11 +21,8 @@ func (n *Node) CaptureCheckpoint(log ids.LogID) (checkpoint.Checkpoint, error) {
 }
 
 // ExportFrames is engine.Engine.Export through the disk scheduler.
-func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
-	err = n.disk.Run(ctx, iosched.Snapshot, int64(cap(buffer)), func() (err error) {
-		chunk, err = n.engine.Export(log, from, buffer)
-		return err
-	})
+func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	chunk, err := n.engine.ExportInClass(ctx, iosched.Snapshot, log, from, buffer)
 	n.reportDamage(log, err)
 	return chunk, err
 }
