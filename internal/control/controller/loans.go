@@ -14,8 +14,8 @@ import (
 // DefaultLendAfter exceeds the duration of a restart.
 const DefaultLendAfter = 10 * time.Second
 
-// maxReturnDelay limits the hold-down after which a node that keeps failing gets its positions back.
-const maxReturnDelay = time.Minute
+// MaxReturnDelay limits the hold-down after which a node that keeps failing gets its positions back.
+const MaxReturnDelay = time.Minute
 
 // The survivors cannot be expected to carry the load of 1/massLossDivisor of the nodes, if those are at least
 // minMassLossCount.
@@ -34,7 +34,7 @@ func (r *round) getAbsence(node *nodeHistory) time.Duration {
 func (r *round) isAbsent(log *logHistory, replica ids.ReplicaID) bool {
 	node := r.getNode(replica.Node())
 	if !slices.Contains(log.Voters, replica) {
-		return !node.isHealthy || r.now-node.recoveredAt < min(node.holdDown, maxReturnDelay)
+		return !node.isHealthy || r.now-node.recoveredAt < min(node.holdDown, MaxReturnDelay)
 	}
 	isUnusable := slices.Contains(log.report.UnusableReplicas, uint64(replica))
 	return node.isLost || (isUnusable && r.getAbsence(node) >= min(r.lendAfter, r.repairAfter))

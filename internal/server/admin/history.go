@@ -40,6 +40,11 @@ func (v *logView) lacksHistory() bool {
 	})
 }
 
+// isLoanEnding reports whether the log has a loan, and every absent node answers again.
+func (v *logView) isLoanEnding() bool {
+	return v.log.HasLoan() && v.countReplicas(v.isRunning) == len(v.replicas)
+}
+
 // describeMissingHistory returns a detail of describeProblem for a replica with LacksHistory.
 func describeMissingHistory(status *weirv1.ReplicaStatus) string {
 	if status.IsOnLoan {
@@ -83,5 +88,5 @@ func (b *statusBuilder) addHistory() {
 	}
 	b.addLogProblem(severityWarning, "missing-history", f.incomplete,
 		"have a voter that lacks their history, so their old records have fewer copies than they should")
-	b.addLogProblem(severityInfo, "on-loan", f.lent, "have a replica on loan, which votes while one of their nodes is absent")
+	b.addLogProblem(severityWarning, "on-loan", f.lent, "have a replica on loan, which votes while one of their nodes is absent")
 }

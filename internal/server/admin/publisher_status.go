@@ -54,7 +54,7 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 			entry.health = logUnavailable
 		case entry.missedCount > 0:
 			entry.health = logFailing
-		case view.lacksSpare() || view.isDegraded() || view.hasDamage() || view.lacksHistory():
+		case view.lacksSpare() || view.isDegraded() || view.hasDamage() || view.lacksHistory() || view.log.HasLoan():
 			entry.health = logDegraded
 		case view.countReplicas(b.isApplyLagging) > 0:
 			entry.health = logLagging

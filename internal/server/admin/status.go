@@ -216,7 +216,7 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 		b.noSpare.add(view)
 	case view.isDegraded():
 		b.degraded.add(view)
-	case view.hasDamage() || view.lacksHistory():
+	case view.hasDamage() || view.lacksHistory() || view.log.HasLoan():
 		b.response.DegradedLogCount += view.logCount // diagnoseNode or addHistory adds the problem.
 	}
 	b.history.addLog(view)

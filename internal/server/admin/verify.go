@@ -15,6 +15,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -104,6 +105,7 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 	deadline, hasDeadline := ctx.Deadline()
 	deadline = deadline.Add(-time.Until(deadline) / 2)
 	progress := map[replicaKey]uint64{}
+	startTime := time.Now()
 	progressAt := time.Now()
 	for len(pending) > 0 {
 		state := s.cluster.Catalog()
@@ -123,6 +125,9 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 		for _, v := range pending {
 			view := surveyed.viewLog(v.log)
 			v.failure = cmp.Or(v.checkReplicas(view), checkRollbackMarks(surveyed, v.log))
+			if view.isLoanEnding() && time.Since(startTime) < controller.MaxReturnDelay {
+				progressAt = time.Now()
+			}
 			for _, status := range view.replicas {
 				key := replicaKey{v.log.ID, ids.ReplicaID(status.ReplicaId)}
 				position := status.AppliedIndex + status.Recovery.GetReceivedBytes()
