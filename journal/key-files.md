@@ -1,7 +1,6 @@
-# The layout of key files
+# Idempotency keys in files
 
-Package `storage/keyindex` has the files, and is measured below. Nothing calls it yet, so "Who decides" and "What the wiring must do" are
-still a design. It was made together with the frame format of cluster version 4, so that the format need not change for it.
+The files (`storage/keyindex`) were built first, with the frame format of cluster version 4. [The wiring](#the-wiring) came later and changed four parts of its plan.
 
 A window of 24 hours is 173 million idempotency keys on a node: 8.3 GB in the sequencer's table, and 25 to 40 s of stalled appends after a
 restart. A live key also blocks the trim of its record. The sequencer must stay in memory and deterministic, so it cannot read a disk.
@@ -18,12 +17,12 @@ The replicated state has two offsets, `keyFloor <= recentFloor`.
 
 The leader puts its result into the entry: a match (offset, payload hash, creation time), or "none below offset X". The sequencer tests a match
 against the log's window at the entry's log time, so a lookup that waits in a queue is never stale. It refuses an X below `recentFloor` without
-consuming a sequence number, and the leader searches again. An entry raises `recentFloor` to a segment's end, and the leader proposes it only
+consuming a sequence number, and the leader searches again. An entry raises `recentFloor`, and the leader proposes it only
 when a majority of the voters reports a durable key file up to there (H1). A snapshot's tail brings the keys from `recentFloor` on (H6).
 
 ## The file
 
-A key file covers a range of offsets, and has the newest key of each hash in it. Its name has the history's nonce, the range and a local
+A key file covers a range of offsets, and has the newest key of each hash in it. Its name has a nonce of the log, the range and a local
 number, in a directory of the log. Replicas may merge differently, so ranges may overlap: a lookup takes the fewest files that cover the log.
 
 | Part | Content |
@@ -90,7 +89,7 @@ and 2.0 µs against 2.3, 4.1 and 4.0 in alternating runs. `Lookup` still goes fi
 
 So a leader needs its filters: without them one goroutine checks 450 keys a second. Followers need none. A new leader of a log with 20 million
 keys reads 50 MB, and answers exactly, though slowly, in the meantime. If the budget is short, indexes and then the filters of short ranges go
-first, because each saves one read whatever its size. A whole failover, and a slow disk, can be measured only after the wiring.
+first, because each saves one read whatever its size. [Whole failovers](#filters-on-all-replicas-on-leaders-or-nowhere) confirm that.
 
 ### The filter
 
@@ -154,24 +153,41 @@ that were put into the code by hand.
 - Damage is known only in memory. After a restart, the small files that repair a large one look redundant. So no file is removed before the
   files that cover it have been read in full.
 
-## What the wiring must do
+## The wiring
 
-1. Create the parent directory durably, and open one `Set` per log with the node's scheduler and one `MemoryBudget`, which is a share of the memory limit.
-   Footers are outside it, with 32 bytes per partition. When a replica goes, call `SetResidency(NothingResident)` and remove its directory.
-2. After a seal, sort the segment's keys with `CompareKeys` and call `WriteFile`. A range without keys needs a file too, unless `keyFloor` passes
-   it; do that for logs without keys. Then call `Compact` with class `Maintenance` until it is done, on few logs at a time, and only outside the disk reserve.
-   That class has a minimum share of 1% of the WAL's bytes, less than the merges of small keyed records need: watch the number of files.
-3. Report `SyncCoveredEnd(keyFloor)` for the majority that raises `recentFloor`. After a restart it trusts names, so the scrub must call `Verify`,
-   and the report must be able to fall.
-4. On the leader, set `FiltersResident` and call `LoadResidentSections`, before a planned transfer if possible. Call `ProveAbsent` on the event loop, and
-   `Lookup` in batches off it, both for `keyFloor` to `recentFloor`. Their `searchedEnd` is the entry's X. The sequencer judges a match's expiry. No error means "none":
-   after `ErrNotCovered`, fetch the range or hand over (H6). One damaged block takes its whole file out of use.
-5. Propose `FindKeyFloor` as `keyFloor`. Its `isExpired` is not the negation of `IsKeyLive`, which is also false for a key beyond the applied end. Call
-   `RemoveExpiredFiles` only with a checkpointed floor.
-6. Fill a gap from a peer's `ListRanges`, `ExportFile` and `ImportFile`. An interrupted import starts again, and the largest file has 2 GB.
-7. A forced recovery changes the nonce, and the new set ignores the old files. Their keys below the recovered end must be written again under the new
-   nonce, for which the package exports no scan yet. Nor can it rebuild a file from the undamaged blocks of two copies.
-8. Add `formatVersion` to `docs/formats.md`, and the layout to `docs/storage-format.md`.
+| Plan | Built | Why |
+|---|---|---|
+| A file for each sealed segment, from its index | The leader proposes each file's end, and replicas write it from the sequencer's table | A log of 10 appends/s seals every two hours, so 500 of them would hold 36 million keys. The table also has the keys on a replica with only a tail, and the engine needs no change |
+| The leader finds the expired files and proposes the floor | The state has up to 17 marks of offset and log time, which raise the floor by themselves | No disk read and no entry. A log whose every copy of some keys is lost also heals when they expire |
+| A forced recovery changes the nonce, and rewrites every file | The nonce stays. A directory belongs to one replica ID, peers answer only within a generation of terms, and the survivor cuts its files at its end | A rewrite takes 7 s for 20 million keys. And a replay passes through both nonces, so it could not tell which files are obsolete |
+| A leader without a file, or with a slow disk, hands over | It also asks a peer to search, after 50 ms | A hand-over takes a second to be decided, and discards the filters |
+
+A log files its keys when they exceed 1/64 of the free key memory on any member's node. That is the dynamic threshold of the other budgets: the largest logs file first, and 100
+logs under a Zipf load kept 30 to 45 MiB of 192, at 7 and at 70 million keys. It also files after a segment, so that a restart and a tail read little; after half of the retention, so that
+keys delay no trim; and after two minutes. With 5,000 logs and 3 million keys, that left 5,011 files, no recent key and no open key file.
+
+A keyed entry gains 8 bytes, or 28 with a match. They follow the records, in capacity that the payload already has.
+
+### Wrong guesses
+
+- **Ten minutes for quiet logs.** Four tests of a lowered retention on a completely full disk failed with the new default window: one key held back
+  its segment, and no key file could be written. Two minutes is the old default window, so that case is no worse than it was. It costs 500 active logs 4 files a second.
+- **Counting the bytes since the last file.** A log with much unkeyed data then filed each rare key at once. They now count from the first key.
+- **A fixed delay before asking a peer.** A log runs one search at a time, so on a stalled disk the second batch waited for two delays, and a deadline of 400 ms was
+  missed. After one slow search the node asks peers at once, until a local search is fast again.
+- **Posting a search's result like a checkpoint's.** A busy loop takes those with its next iteration, while the log's appends waited.
+- **The scheduler's classes.** In `maintenance`, merges got 1% of the WAL's bytes, and held the merge slots meanwhile. In `apply`, the files of 16-byte records were 160 of
+  540 MB, beside a minimum share of 453 MB. Writes now never wait, and merges are in `snapshot`. The gain was within the noise of the machine's shared disk.
+- **A trim that is ahead of the state ends keys.** That held while no trim passed a live key. An upgraded log now files those keys instead.
+
+MEASUREMENTS
+### Left
+
+- An import resumes after a broken connection, but not after a restart or from another peer. The largest file has an eighth of a log's window.
+- One damaged block takes its whole file out of use, so two damaged copies do not make a good one.
+- The predicted growth is in memory, and starts from zero after a restart.
+- An entry's key is XXH3-128 and its payload's hash XXH3-64, as in v0.3.0. A publisher that chooses collisions can make its own log drop its append. The key's text would
+  remove that, at 30 or more bytes per key.
 
 ## Options that lost
 
@@ -185,6 +201,5 @@ that were put into the code by hand.
 ## What the format provides for it
 
 - A key stores its creation time, so a file never changes when the window does.
-- A segment ends at the same offset on all replicas, so the files' ranges do.
-- The sealed index lists the segment's keys, so a file is built without reading records.
+- The sealed index lists the segment's keys, so a lost file is rebuilt without reading records.
 - A frame's annotation has a 16-bit size, which leaves room for the key's text.
