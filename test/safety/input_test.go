@@ -93,6 +93,7 @@ func TestDestructiveUpdateNeedsConfirmation(t *testing.T) {
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3})
 	node := cluster.Nodes[0]
 	cluster.createLogs(node, nil, "payments")
+	createdSettings := cluster.describeLog(node, "payments").Settings
 	for range 20 {
 		_, err := cluster.appendValue(node, "payments", strings.Repeat("x", 1000), callTimeout)
 		require.NoError(t, err)
@@ -114,7 +115,7 @@ func TestDestructiveUpdateNeedsConfirmation(t *testing.T) {
 	require.Contains(t, body, "20 of its 20 records")
 	description := cluster.describeLog(node, "payments")
 	require.EqualValues(t, 3, description.ReplicaCount)
-	require.Zero(t, description.Settings.SizeVT())
+	require.Equal(t, createdSettings.String(), description.Settings.String())
 
 	output, err := cluster.runCommand("log", "update", "payments", "--retention-age=1h", "--retention-bytes=1GB")
 	require.NoError(t, err, output)

@@ -251,45 +251,30 @@ func TestManyProducersOnManyLogsKeepTheMemoryLimit(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestLongIdempotencyWindowIsReportedAndCanBeLowered(t *testing.T) {
-	const dayMs = 24 * 60 * 60 * 1000
+func TestKeysOfADayNeedNotFitInMemory(t *testing.T) {
+	// The node's share of memory holds 131,072 keys.
+	const minKeyCount, stepKeyCount = 200_000, 1000
 	n := startSmallNode(t, false)
-	ctx := n.newAdminContext(3 * callTimeout)
-	n.createLogs(n.node, &weirv1.LogSettings{IdempotencyWindowMs: dayMs}, "orders")
-	appendKeys := func(log string, keyCount int) map[weirv1.ErrorCode]int {
-		logID := n.describeLog(n.node, log).Id
-		return n.streamAppends(keyCount, func(index int) *weirv1.StreamAppend {
-			return &weirv1.StreamAppend{
-				LogId: logID, IdempotencyKey: strconv.Itoa(index), Records: createEmptyRecords(1), TimeoutMs: 20_000,
-			}
-		})
+	n.createLogs(n.node, nil, "orders")
+	appendFirstKey := func() (*weirv1.AppendResponse, error) {
+		request := &weirv1.AppendRequest{Log: "orders", IdempotencyKey: "first", Records: createEmptyRecords(1)}
+		return n.logs.Append(n.newAdminContext(callTimeout), request)
 	}
-	appendKey := func(log string) error {
-		request := &weirv1.AppendRequest{Log: log, IdempotencyKey: time.Now().String(), Records: createEmptyRecords(1)}
-		_, err := n.logs.Append(ctx, request)
-		return err
+	original, err := appendFirstKey()
+	require.NoError(t, err)
+	logID := n.describeLog(n.node, "orders").Id
+	// Overload may refuse a part of each step.
+	for storedCount, step := 0, 0; storedCount < minKeyCount; step++ {
+		require.Less(t, step, 5000, "storedCount=%d", storedCount)
+		storedCount += n.streamAppends(stepKeyCount, func(index int) *weirv1.StreamAppend {
+			key := strconv.Itoa(step*stepKeyCount + index)
+			return &weirv1.StreamAppend{LogId: logID, IdempotencyKey: key, Records: createEmptyRecords(1), TimeoutMs: 20_000}
+		})[weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED]
 	}
-	// Appends that overload refuses are repeated in the next round.
-	for round := 0; appendKey("orders") == nil; round++ {
-		require.Less(t, round, 10)
-		appendKeys("orders", 700_000)
-	}
-	assert.ErrorContains(t, appendKey("orders"), "--idempotency-window")
-	appendKeys("payments", 15_000)
-	assert.NoError(t, appendKey("payments"))
-
-	status, err := n.admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	repeated, err := appendFirstKey()
 	require.NoError(t, err)
-	assert.True(t, slices.ContainsFunc(status.Problems, func(problem *weirv1.Problem) bool {
-		return problem.Cause == "idempotency-keys" && slices.Equal(problem.Logs, []string{"orders"})
-	}), "problems=%v", status.Problems)
-	metrics, err := n.node.FetchHTTP(ctx, "/metrics")
-	require.NoError(t, err)
-	assert.Regexp(t, `weir_state_bytes{state="idempotency-keys"} [4-6]\.\d+e\+06`, string(metrics))
-
-	_, err = n.admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: "orders", IdempotencyWindowMs: new(uint64(1000))})
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return appendKey("orders") == nil }, callTimeout/4, 100*time.Millisecond)
+	require.True(t, repeated.Duplicate)
+	require.Equal(t, original.Offset, repeated.Offset)
 }
 
 func TestLogsBeyondTheMemoryLimitAreRefused(t *testing.T) {
