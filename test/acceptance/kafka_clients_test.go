@@ -84,6 +84,7 @@ func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 			runner.requireRoundTrip(command, topic, "first-")
 			runner.requireRoundTrip(command, topic, "second-")
 			require.Regexp(t, `ledger +[1-9]\d* +0\n`, runner.requireSuccess(binaryPath, "cursor", "list", topic+"-2"))
+			runner.requireRoundTrip(slices.Concat([]string{"env", "CODEC=gzip"}, command), topic, strings.Repeat("compressed-", 50))
 		})
 	}
 }
@@ -95,6 +96,8 @@ func TestLibrdkafkaCompression(t *testing.T) {
 		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec,
 			100))
 	}
+	runner.runAdminTool("TopicCommand", "--create", "--topic=payments.audit", "--config=message.timestamp.type=LogAppendTime")
+	runner.requireRoundTrip([]string{"env", "CODEC=lz4", "./client.sh"}, "payments.audit", strings.Repeat("lz4", 100))
 }
 
 func TestResolvedKafkaJSSendToAnAddedPartitionIsStored(t *testing.T) {

@@ -1,4 +1,6 @@
 // Produces its arguments to TOPIC, prints as many records as a member of the group "ledger", and commits.
+import kafkajs from "kafkajs";
+
 import { kafka } from "./connection.js";
 
 const topic = process.env.TOPIC;
@@ -6,7 +8,8 @@ const values = process.argv.slice(2);
 
 const producer = kafka.producer();
 await producer.connect();
-await producer.send({ topic, messages: values.map((value) => ({ key: value, value })) });
+const compression = process.env.CODEC === "gzip" ? kafkajs.CompressionTypes.GZIP : kafkajs.CompressionTypes.None;
+await producer.send({ topic, compression, messages: values.map((value) => ({ key: value, value })) });
 await producer.disconnect();
 
 const consumer = kafka.consumer({ groupId: "ledger", maxWaitTimeInMs: 200 });

@@ -16,7 +16,7 @@ settings = {
     "sasl.password": os.environ["WEIR_TOKEN"],
 }
 
-producer = Producer({**settings, "enable.idempotence": True})
+producer = Producer({**settings, "enable.idempotence": True, "compression.type": os.environ.get("CODEC", "none")})
 for value in values:
     producer.produce(topic, key=value, value=value)
 producer.flush()
