@@ -200,7 +200,7 @@ func runDamagedSource(r *Run) {
 	log, load := startSingleLog(r)
 	load.WaitForAcknowledgements(3 * load.Rate)
 	a, b, c := r.FindRoles(log)
-	// Whichever source the new replica begins with, it meets damage on both. Each value is read before any damage.
+	// Whichever source the new replica begins with, it meets damage. Each value is read before any damage.
 	var values [][]byte
 	for offset := range uint64(4) {
 		values = append(values, readValue(r, log, firstOffset+offset))
@@ -214,14 +214,23 @@ func runDamagedSource(r *Run) {
 	r.EraseDisk(c)
 	r.Restart(c)
 	r.Require(true, "the new replica recovers", "in %.1f s", r.WaitUntilHealthy(r.getRecoveryTimeout()).Seconds())
-	r.WaitUntil(r.getRecoveryTimeout(), "both sources repair what the transfer found", func() error {
+	checkRepairs := func(expectedCount int) error {
+		var damaged []string
 		for index, value := range values {
-			// A transfer that begins with B never reads the first record on A.
-			if index > 0 && findValue(r, sources[index], segmentPattern, value) == "" {
-				return fmt.Errorf("offset=%d is damaged on %s", firstOffset+index, sources[index].Name)
+			if findValue(r, sources[index], segmentPattern, value) == "" {
+				damaged = append(damaged, fmt.Sprintf("offset=%d on %s", firstOffset+index, sources[index].Name))
 			}
 		}
+		if len(values)-len(damaged) < expectedCount {
+			return fmt.Errorf("damaged=%v", damaged)
+		}
 		return nil
+	}
+	// However the transfer changes between the sources, it meets two of the four damaged records.
+	r.WaitUntil(r.getRecoveryTimeout(), "the sources repair what the transfer found", func() error { return checkRepairs(2) })
+	r.WaitUntil(r.getRecoveryTimeout(), "the sources repair what weir verify finds", func() error {
+		_, _ = r.RunCommand("verify") // It fails while it finds damage.
+		return checkRepairs(len(values))
 	})
 }
 
