@@ -114,3 +114,23 @@ sends the rest after 150 ms of silence.
 | The same with 700 ms | 10.7 to 13.9 s | 10.3 to 13.5 s |
 
 The other five remain. At 400 ms each they exceed 2 s, so journal-15 needs appends before the first commit of a term, and votes that are requested before the candidate's own is durable. Neither was built.
+
+## Real processes
+
+Six nodes and two generators shared four cores, with under 4% of steal and one run each. The second fault was a kill, a catch-up, a rolling restart or a lost zone, and the slow node had
+a disk of 3 MB/s, fsyncs of 200 ms or apply at 200 KB/s. All twelve combinations missed nothing, and the longest wait was 1.4 s. Some had faults of 10 to 20 s instead of 30.
+
+**A disk of 1.5 MB/s, too slow for the WAL alone, misses the 5 s.** With a zone lost 7 s into that fault, logs waited for up to 13.4 s, and 6,231 of 19,757 misses were timeouts. Its replicas
+were already behind, and no loan had begun.
+
+Three equal disks at 1.5 times their rate, with one run each. The limit is the disk's rate divided by two writes of each record with its headers.
+
+| Disks; appends; logs | Limit | Goodput in the second half | Pauses | Timeouts |
+|---|---|---|---|---|
+| 40 MB/s; 16 KiB; 16 | 1,190 | 1,137; 1,191 before this work | 0; 0 | 91; 823 |
+| 20 MB/s; 1 KiB; 16 | 9,100 | 9,288 | 0 | 0 |
+| 20 MB/s; 1 KiB; 2,000 | 9,100 | 8,368 | 0 | 0 |
+| Virtual, 10 MB/s; 32 KiB; one | 149 | 132; 99 before | 0; 0 | 0; 0 |
+
+So the earlier fall to a third did not appear with a rate for each node. Disks of over 40 MB/s were not tried. Letting apply use the window while the WAL is idle raised the last row to 134, but
+quiet logs then missed appends in 2 of 4 runs, so it was not kept. No leader slows down for a healthy follower that is only a little slower; one that was 10% slower did not pause within 80 s.
