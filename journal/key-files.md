@@ -180,7 +180,43 @@ A keyed entry gains 8 bytes, or 28 with a match. They follow the records, in cap
   540 MB, beside a minimum share of 453 MB. Writes now never wait, and merges are in `snapshot`. The gain was within the noise of the machine's shared disk.
 - **A trim that is ahead of the state ends keys.** That held while no trim passed a live key. An upgraded log now files those keys instead.
 
-MEASUREMENTS
+### On real processes
+
+`bench/keys`, with all processes on four cores of a machine whose load was 30 to 100 and whose disk was shared. CPU steal was 0 in the scripts that record it. The load is open loop:
+5,000 appends/s of 1 KiB to 100 logs, Zipf 0.8, of which 1% repeat a key of any age. Retention had removed nearly all those records. The memory limit was 4 GiB.
+No run had a missed append or a wrong answer. Three replicas of 200 million keys did not fit on the disk.
+
+| | One node: 20 million keys | 200 million | Three nodes: 7 million | 70 million |
+|---|---|---|---|---|
+| Disk bytes per key | 38.7 | 38.8 | 36 | 38.7 |
+| Recent keys; filters; live heap without the filters, in MiB per node | 11; 48; 92 | 13; 481; 106 | 30; 5; 102 | 34; 56; 109 |
+| CPU time per append without keys; with, in µs | 39, 41; 45, 48 | 39, 40, 29; 47, 49, 50 | 288, 276; 265, 284 | 340, 323, 266; 424, 268, 289 |
+| p99 without keys; with, in ms | 21, 22; 848, 352 | 11, 24, 1,740; 18, 16, 69 | 7, 8; 65, 22 | 44, 46, 35; 49, 37, 11 |
+| Longest wait at a power loss on all nodes | 0.6 s | 1.0, 0.8 s | 1.3 s | 2.0, 1.7 s |
+| At a leader's kill; restart; fsyncs of 200 ms | | | 52; 77; 61 ms | 139; 103; 77 ms |
+| At a replaced disk, which was complete after 44 s | | | | 1.3 s |
+
+The runs on three nodes preceded the event loop's wake-up for a search, and batching by load. The p99 is not settled: stalls of the whole node occurred with and
+without keys, but more often with them. Removing merged files from a file system with `discard` is a suspect. The runs with 29 and 50 µs overlapped with a test on the same cores.
+With 5,000 logs on three nodes, a power loss cost 4.1 and 4.4 s, of which 3.6 and 3.9 s passed before a node was ready. There was no run without keys to compare.
+
+With a limit of 1 GiB, 100,000 keyed appends/s of 16 bytes got no `BUSY` in one run of 80 s, and 4% in another, after the backlog's share of memory had shrunk to 2.6 s of that load.
+Five of ten shorter runs got `BUSY` for the backlog too, and none of four without keys. Checkpoints then waited for the disk scheduler, whose window had closed, or for `syncfs`.
+
+### Filters on all replicas, on leaders, or nowhere
+
+The same load on three nodes with 10 million keys. The leader of the busiest log is killed after the key files have left the page cache. The commit "Keep key filters on all
+replicas or on none, for a comparison" has the other two designs.
+
+| Filters | MiB on the three nodes | Longest wait | With every disk limited to 40 MiB/s |
+|---|---|---|---|
+| All replicas | 72 | 52, 70 ms | 61, 84 ms |
+| **Leaders** | 24 | 48, 43 ms | 721, 772 ms |
+| None | 0 | 51 ms | Half of the appends missed |
+
+Leaders only needs a third of the memory, without which 7 days would need 28 GiB. But a new leader must read 2.55 bytes for each key before it is fast, so on slow disks
+with ten times the keys it will probably miss appends. Followers should keep the filters that the budget has room for; that is not built.
+
 ### Left
 
 - An import resumes after a broken connection, but not after a restart or from another peer. The largest file has an eighth of a log's window.
