@@ -200,8 +200,8 @@ The runs on three nodes preceded the event loop's wake-up for a search, and batc
 without keys, but more often with them. Removing merged files from a file system with `discard` is a suspect. The runs with 29 and 50 µs overlapped with a test on the same cores.
 With 5,000 logs on three nodes, a power loss cost 4.1 and 4.4 s, of which 3.6 and 3.9 s passed before a node was ready. There was no run without keys to compare.
 
-With a limit of 1 GiB, 100,000 keyed appends/s of 16 bytes got no `BUSY` in one run of 80 s, and 4% in another, after the backlog's share of memory had shrunk to 2.6 s of that load.
-Five of ten shorter runs got `BUSY` for the backlog too, and none of four without keys. Checkpoints then waited for the disk scheduler, whose window had closed, or for `syncfs`.
+With a limit of 1 GiB, 100,000 keyed appends/s of 16 bytes got no `BUSY` in two runs of 80 s, and 4% in a third. The backlog's share of memory holds 2.6 s of that load.
+Five of nine shorter runs got `BUSY` for the backlog too, and none of four without keys. Checkpoints then waited for the disk scheduler, whose window had closed, or for `syncfs`.
 
 ### Filters on all replicas, on leaders, or nowhere
 
@@ -212,9 +212,9 @@ replicas or on none, for a comparison" has the other two designs.
 |---|---|---|---|
 | All replicas | 72 | 52, 70 ms | 61, 84 ms |
 | **Leaders** | 24 | 48, 43 ms | 721, 772 ms |
-| None | 0 | 51 ms | Half of the appends missed |
+| None | 0 | 51, 171 ms | Half of the appends missed |
 
-Leaders only needs a third of the memory, without which 7 days would need 28 GiB. But a new leader must read 2.55 bytes for each key before it is fast, so on slow disks
+Leaders only needs a third of the memory, without which 7 days would need 27 GiB. But a new leader must read 2.55 bytes for each key before it is fast, so on slow disks
 with ten times the keys it will probably miss appends. Followers should keep the filters that the budget has room for; that is not built.
 
 ### Left
