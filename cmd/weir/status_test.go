@@ -87,7 +87,8 @@ func TestStatusExplainsEachFault(t *testing.T) {
 }
 
 func TestStatusEstimatesTheTimeLeftOfARecovery(t *testing.T) {
-	cluster := startCluster(t, 3, "--fault-injection", "--backlog-limit-bytes=2MiB")
+	// With --throttle-writers the transfer does not end with a tail.
+	cluster := startCluster(t, 3, "--fault-injection", "--backlog-limit-bytes=2MiB", "--throttle-writers")
 	runner := commandRunner{t: t, servers: cluster.Addresses()}
 	runner.requireSuccess("log", "create", "payments")
 	runner.requireSuccess("fault", "set", "--node=n3", "--disk-full")
