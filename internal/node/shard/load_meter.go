@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// The ideal period is weirv1.MaxBatchPeriod at referenceRate entries per second on referenceCoreCount cores. The square
-	// root of the rate, divided by the cores, minimises the sum of a wait per entry and a cost per period whose price is
-	// the utilization.
+	// The ideal period is weirv1.MaxBatchPeriod at referenceRate entries per second on referenceCoreCount cores. It follows
+	// the square root of the rate, which minimises the sum of a cost per period and a wait per entry. It falls with the cores
+	// to the power of coreExponent, because a large node has the same cost per period, and more CPU time to spare.
+	coreExponent       = 1.5
 	referenceRate      = 6400
 	referenceCoreCount = 2
 	// From an ideal period of minOpenLoopPeriod on, a node batches if most of its appends are of open-loop publishers.
@@ -75,22 +76,26 @@ func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Dura
 	queueDelay := time.Duration(m.queueDelay.Swap(0))
 	isOpenLoop := m.openLoopSurplus.Swap(0) > 0
 	isBusy := rate >= float64(busyRatePerCore*coreCount) || queueDelay >= minNoticeableDelay
-	coreFactor := referenceCoreCount / float64(max(coreCount, referenceCoreCount))
+	coreFactor := math.Pow(referenceCoreCount/float64(max(coreCount, referenceCoreCount)), coreExponent)
 	idealPeriod := time.Duration(float64(weirv1.MaxBatchPeriod) * math.Sqrt(rate/referenceRate) * coreFactor)
 	leastPeriod := max(queueDelay, periodRoundTrips*roundTrip)
-	var period time.Duration
-	if isOpenLoop && (isBusy || idealPeriod >= minOpenLoopPeriod) {
-		period = roundPeriod(max(idealPeriod, leastPeriod, 2*minBatchPeriod))
-	} else if isBusy {
-		period = roundPeriod(max(idealPeriod/closedLoopDivisor, leastPeriod))
+	isWaitNegligible := isBusy && leastPeriod >= minNoticeableDelay
+	var batchPeriod, cyclePeriod time.Duration
+	switch {
+	case isOpenLoop && (isWaitNegligible || idealPeriod >= minOpenLoopPeriod):
+		batchPeriod = roundPeriod(max(idealPeriod, leastPeriod))
+		cyclePeriod = batchPeriod
+	case isWaitNegligible:
+		batchPeriod = roundPeriod(max(idealPeriod/closedLoopDivisor, leastPeriod))
+		cyclePeriod = batchPeriod
+	case isBusy && idealPeriod >= weirv1.MaxBatchPeriod:
+		// Those publishers that can wait still send together.
+		batchPeriod = roundPeriod(idealPeriod / closedLoopDivisor)
 	}
 	m.isBusy.Store(isBusy)
 	m.hasSpareCapacity.Store(!isBusy && idealPeriod < weirv1.MaxBatchPeriod)
-	m.batchPeriod.Store(int64(period))
-	if !isOpenLoop && leastPeriod < minNoticeableDelay {
-		period = 0
-	}
-	m.cyclePeriod.Store(int64(period))
+	m.batchPeriod.Store(int64(batchPeriod))
+	m.cyclePeriod.Store(int64(cyclePeriod))
 }
 
 // roundPeriod returns the longest period up to limit, and at least minBatchPeriod.

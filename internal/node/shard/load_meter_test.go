@@ -16,7 +16,8 @@ func TestBatchPeriodFollowsTheLoad(t *testing.T) {
 	}{
 		"idle and distant":         {coreCount: 2, rate: 500, isOpenLoop: true, roundTrip: time.Second},
 		"open loop":                {coreCount: 2, rate: 2000, isOpenLoop: true, expected: 4 * ms},
-		"open loop on many cores":  {coreCount: 8, rate: 2000, isOpenLoop: true},
+		"open loop on many cores":  {coreCount: 8, rate: 40_000, isOpenLoop: true},
+		"open loop on six cores":   {coreCount: 6, rate: 40_000, isOpenLoop: true, expected: 2 * ms},
 		"distant open loop":        {coreCount: 2, rate: 2000, isOpenLoop: true, roundTrip: 2 * ms, expected: 8 * ms},
 		"busy open loop":           {coreCount: 2, rate: 10_000, isOpenLoop: true, expected: 8 * ms},
 		"closed loop":              {coreCount: 2, rate: 8000, roundTrip: time.Second},
