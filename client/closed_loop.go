@@ -1,7 +1,7 @@
 package client
 
 // This file tells whether the application submits appends only in reaction to results. Its rate is then inversely
-// proportional to the latency, and it must not wait for a node's batch period. See journal/load-batching.md.
+// proportional to the latency, and it must not wait for a node's batch period. See journal/batch-periods.md.
 
 import (
 	"sync"

@@ -102,6 +102,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Where an append's time goes](append-latency.md)
 - [CPU time per append at a low rate](low-rate-cpu.md)
 - [Batching that follows the load](load-batching.md)
+- [Batch periods on any network](batch-periods.md)
+- [io_uring for the WAL](io-uring.md)
 - [The cluster's roofline, and cycles in the event loop](cluster-roofline.md)
 - [What each runtime technique gains by itself](runtime-techniques.md)
 - [What limits the sustained rate](sustained-rate.md)

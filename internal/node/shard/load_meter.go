@@ -1,6 +1,6 @@
 package shard
 
-// This file decides from the node's load whether it batches, and for how long. See journal/load-batching.md.
+// This file decides from the node's load whether it batches, and for how long. See journal/batch-periods.md.
 
 import (
 	"math"

@@ -6,7 +6,7 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
-// prefetchedLogCount is the number of logs whose cache misses overlap. See journal/append-cpu.md.
+// prefetchedLogCount is the number of logs whose cache misses overlap. See journal/batch-periods.md.
 const prefetchedLogCount = 32
 
 // prefetchLogs starts to load what apply touches for records, one level for many of them at a time.
