@@ -86,8 +86,40 @@ Calculated for 30 days, at $0.005 for 1,000 PUTs or LISTs and $0.0004 for 1,000 
 | **3 hours** | **130,000** | **$240** |
 | 1 day | 1,040,000 | $30 |
 
+## Measurements
+
+Three nodes, the load generator and SeaweedFS 4.18 shared three cores and one disk of a machine with a load average of 40 to 90; steal was not recorded. The load is open loop: 5,000 keyed appends of 1 KiB a
+second, which is the target's rate per node, with Zipf 0.8.
+
+| 500 logs, 30 s, alternating | Without a store | With SeaweedFS |
+|---|---|---|
+| CPU seconds of the nodes | 21.3, 22.1, 22.0 | 22.7, 23.5, 24.2 |
+| p99, ms | 19.6, 12.6, 14.7 | 258, 13.7, 15.9 |
+
+The 258 ms were in the first run after SeaweedFS's start, and their cause is not known.
+
+| All nodes destroyed after 40 s | 500 logs | 10,000 logs |
+|---|---|---|
+| Lost, in seconds of load | 3.0, 3.6 | 4.2, 4.5, 4.3 |
+| Oldest record that was not uploaded, at any time | 9.8 s, 6 s | 11.4 s, 10 s, 12 s |
+| Restore of 200 MB, first version | 10.0 s | 109 s |
+| With a cache of blocks, 16 ranges and 128 logs at a time | 4.2 s | 30 s, 41 s |
+
+The three changes were not measured separately. 10,000 logs on three nodes are 20 times the target's active logs per node, and miss the 10 s at times. A round then takes 0.4 to 4 s, of which the PUT is 0.2 to 0.4 s.
+Capturing 32 logs concurrently gained nothing (longest round 2.9 and 3.9 s, against 4.0 and 1.4 s), and was dropped. Reading buffered frames without the disk scheduler gave 1.6 and 1.2 s, against 2.5 and 2.6 s.
+
+With SeaweedFS stopped for 5 minutes, none of 1.7 million appends of 300 bytes missed its deadline (p99 24 ms), the status had an age of 303 s, and the backup was current again after 11.5 s. In an earlier run, beside
+other tests and with an outage of 140 s, 6 timed out.
+
+Synthetic payments of 439 bytes take 16% of their size in the bucket when they are appended in batches, and 32% with one keyed record in each append.
+
+Of 22 mutations, such as a skipped wait, deletion guard or offset skip, 20 fail a test of `test/virtual/backup`, five of them only after those tests were made stricter. One more keeps the marks in a new history, which the sequencer's own test asserts against.
+The last lets a restore to a time end with an empty segment, which the store turned out to accept.
+
 ## What failed
 
+- Once tails were enabled, the empty voters of a restored log took a tail from the only restored one, so the log committed with one copy of its history. An empty first voter now takes only a whole snapshot.
+- A failing check of the store made the cluster degraded, also below cluster version 4, where a rolling upgrade waits for health. Only records that wait for a minute do so now.
 - A cluster that was started with a wrong key, for a restore that then failed, left its marker. Every later restore failed on it. An unreadable backup without ranges is now no candidate.
 - The first status read the oldest pending record during the call, so a hung disk would have hung `/metrics`. A goroutine now samples it.
 

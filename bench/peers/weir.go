@@ -87,6 +87,8 @@ func startWeir(ctx context.Context, system *system, options clusterOptions) (clu
 	if system.isSecure {
 		launcher.Args = append(launcher.Args, "--secure")
 	}
+	// The peers make no backup either. A release without the setting ignores the variable.
+	launcher.Env = append(os.Environ(), "WEIR_OBJECT_STORE=none")
 	launcher.Stdout = logFile
 	launcher.Stderr = logFile
 	launcher.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -9,6 +9,8 @@
 // Other actions follow the restores, forced recoveries and forced deletions of docs/operations.md. Every acknowledged
 // record must then be in its log or in an archive, unless the action has erased all its copies.
 //
+// Half of the seeds have an object store with faults of its own, and end with a restore of each log.
+//
 // Seeds from 1000000 on start at cluster version 3, and upgrade among the faults.
 //
 //	go test ./test/virtual/seeded -seeds 10000 -timeout 0
