@@ -82,3 +82,11 @@ Two things cost more than before:
 
 With one node lost, a follower whose disk filled while an append was on its way refused it, and every trim and change of voters waited behind it. Credit for any append that a quorum
 needs would let a full disk take appends for ever. A follower already takes the entries before a new leader's first one from its reserve, so the leader ends its term in that case.
+
+## Deletion during a loan
+
+A deletion needs so many replicas to confirm that the others have no quorum. During a move the catalog did not know the Raft configuration, so it needed all of them.
+A loan is a move that lasts as long as its node is absent, so from 10 s after any death its logs could be deleted only by force.
+
+Taking the home voters as the configuration would be wrong: a loan can also start while a recovered log still grows from one voter. The catalog therefore records the size of the
+smallest configuration since the log was last settled, from the start of a loan on. Ordinary moves do not record it, because they also run below cluster version 4, and are short.

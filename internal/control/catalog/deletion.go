@@ -30,9 +30,9 @@ func (l *Log) MayHaveQuorumWithout(stoppedNodes map[ids.NodeID]bool) bool {
 			remainingCount++
 		}
 	}
-	// During a move the catalog does not know the Raft configuration, and any one replica may be its only voter.
+	// During a move the catalog does not know the Raft configuration. Without MinVoterCount, any one replica may be its only voter.
 	if l.Moving {
-		return remainingCount > 0
+		return remainingCount > int(l.MinVoterCount)/2
 	}
 	return remainingCount > len(l.Voters)/2
 }

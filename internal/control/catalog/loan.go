@@ -32,6 +32,9 @@ func (l *Log) IsHistoryDeferred(replica ids.ReplicaID) bool {
 
 // StartLoan is StartMove, except that the log keeps its home voters.
 func (l Log) StartLoan(nodes []ids.NodeID, defersHistory bool) Log {
+	if !l.Moving {
+		l.MinVoterCount = uint8(len(l.Voters))
+	}
 	lent := l.StartMove(nodes)
 	lent.HomeVoters = l.ListHomeVoters()
 	lent.DefersHistory = defersHistory

@@ -55,7 +55,8 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	// The recoveries of the source name its replicas, so the new ones get later generations.
 	log.InitialVoters, log.Voters, log.NextGeneration = nil, nil, source.Log.NextGeneration
 	log = log.StartMove(placed.VoterNodes())
-	log.Moving, log.FirstOffset = false, source.Log.FirstOffset
+	log = log.FinishMove()
+	log.FirstOffset = source.Log.FirstOffset
 	log.Origin = new(*source.Origin)
 	log.Origin.Voters = log.Voters
 	log.Recoveries = append(slices.Clone(source.Log.Recoveries),

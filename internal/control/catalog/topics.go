@@ -41,7 +41,7 @@ func (s *State) FindPartition(topic string, index int) *Log {
 func (s *State) CountPartitions(topic string) int {
 	count := 0
 	for log := s.FindPartition(topic, 0); log != nil; log = s.FindPartition(topic, count) {
-		count = log.PartitionCount
+		count = int(log.PartitionCount)
 		if log.Name == topic {
 			count = 1
 		}
@@ -56,7 +56,7 @@ func (s *State) AssignPartitions(logs []Log, partitionCount int) error {
 	}
 	for logIndex := range logs {
 		log := &logs[logIndex]
-		log.PartitionCount = partitionCount
+		log.PartitionCount = int32(partitionCount)
 		topic, index := log.Partition()
 		if partitionCount > 0 && (index >= partitionCount || log.Name != FormatPartitionName(topic, index)) {
 			return fmt.Errorf("%w: log name %q is not TOPIC-INDEX with an index below partition_count=%d",

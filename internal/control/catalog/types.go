@@ -128,12 +128,17 @@ type Log struct {
 	Moving bool
 	// DefersHistory means that the replicas on loan do not fetch the log's old records.
 	DefersHistory bool
+	// MinVoterCount is the size of the smallest Raft configuration since Moving was set, or 0 if that is unknown. It is
+	// recorded from the start of a loan on, because a loan lasts as long as its node is absent.
+	MinVoterCount uint8
 	// InheritedLimits are those that no update in SettingsHistoryID has named. Read them with State.GetInheritedLimits.
 	InheritedLimits sequencer.LimitSet
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
+	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
+	PartitionCount int32
 	Settings       Settings
 	// SettingsVersion is the version of the catalog that last changed Settings, or 0 below cluster version 2.
 	SettingsVersion uint64
@@ -146,8 +151,6 @@ type Log struct {
 	// ShrinkTerm is the Raft term in which the catalog's own log last began a move to one voter. It is 0 for a user log,
 	// and below cluster version 3.
 	ShrinkTerm uint64
-	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
-	PartitionCount int
 	// Origin is nil unless the log was restored from a backup. It then has no InitialVoters.
 	Origin *Origin
 }
@@ -199,6 +202,7 @@ func (l Log) StartMove(nodes []ids.NodeID) Log {
 	moved.Voters = nil
 	moved.Retiring = nil
 	moved.Moving = true
+	moved.MinVoterCount = min(l.MinVoterCount, uint8(len(nodes)))
 	for _, node := range nodes {
 		replica := l.ReplicaOn(node)
 		if replica == 0 {
@@ -236,6 +240,7 @@ func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 	l.Voters = []ids.ReplicaID{survivor}
 	l.Retiring = nil
 	l.Moving = true
+	l.MinVoterCount = 0
 	l.NextGeneration = max(l.NextGeneration, survivor.Generation()+1)
 	return l.EndLoan()
 }
@@ -245,6 +250,7 @@ func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 func (l Log) FinishMove() Log {
 	l.Retiring = nil
 	l.Moving = false
+	l.MinVoterCount = 0
 	return l
 }
 

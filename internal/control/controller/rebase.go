@@ -53,6 +53,7 @@ func copyPlacement(entry catalog.Log, moved *catalog.Log) catalog.Log {
 	entry.Moving = moved.Moving
 	entry.HomeVoters = moved.HomeVoters
 	entry.DefersHistory = moved.DefersHistory
+	entry.MinVoterCount = moved.MinVoterCount
 	entry.NextGeneration = moved.NextGeneration
 	entry.ReplicaCount = moved.ReplicaCount
 	entry.ShrinkTerm = moved.ShrinkTerm

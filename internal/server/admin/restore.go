@@ -195,7 +195,7 @@ func (r *restoration) placeRestoredLogs(
 	}
 	if r.request.Log != "" {
 		// The name must not hide a topic, or be hidden by one.
-		err = state.AssignPartitions(placed, placed[0].PartitionCount)
+		err = state.AssignPartitions(placed, int(placed[0].PartitionCount))
 	}
 	return placed, err
 }

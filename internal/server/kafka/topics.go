@@ -146,7 +146,7 @@ func (c *call) planPartitions(
 			return kerr.TopicAuthorizationFailed
 		case log == nil:
 			plan.Names = append(plan.Names, name)
-		case log.PartitionCount != count || log.Deleting || count-formerCount <= catalog.MaxLogsPerDelta:
+		case int(log.PartitionCount) != count || log.Deleting || count-formerCount <= catalog.MaxLogsPerDelta:
 			return fmt.Errorf("partition %d needs the name of the existing log %q: %w",
 				index, name, kerr.InvalidTopicException)
 		}

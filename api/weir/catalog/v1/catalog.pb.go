@@ -530,6 +530,8 @@ type Log struct {
 	// Set from cluster version 4 on, during a loan.
 	HomeVoters    []uint64 `protobuf:"varint,21,rep,packed,name=home_voters,json=homeVoters,proto3" json:"home_voters,omitempty"`
 	DefersHistory bool     `protobuf:"varint,22,opt,name=defers_history,json=defersHistory,proto3" json:"defers_history,omitempty"`
+	// Set from cluster version 4 on, during a move that has begun with a loan.
+	MinVoterCount uint32 `protobuf:"varint,23,opt,name=min_voter_count,json=minVoterCount,proto3" json:"min_voter_count,omitempty"`
 	// Set from cluster version 4 on.
 	Origin        *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -725,6 +727,13 @@ func (x *Log) GetDefersHistory() bool {
 		return x.DefersHistory
 	}
 	return false
+}
+
+func (x *Log) GetMinVoterCount() uint32 {
+	if x != nil {
+		return x.MinVoterCount
+	}
+	return 0
 }
 
 func (x *Log) GetOrigin() *Origin {
@@ -1302,7 +1311,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\x92\a\n" +
+	" \x01(\tR\fkafkaAddress\"\xba\a\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1332,7 +1341,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vhome_voters\x18\x15 \x03(\x04R\n" +
 	"homeVoters\x12%\n" +
-	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12/\n" +
+	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12&\n" +
+	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\"\xfd\x01\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +

@@ -569,6 +569,13 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.MinVoterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinVoterCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.DefersHistory {
 		i--
 		if m.DefersHistory {
@@ -1536,6 +1543,9 @@ func (m *Log) SizeVT() (n int) {
 	}
 	if m.DefersHistory {
 		n += 3
+	}
+	if m.MinVoterCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinVoterCount))
 	}
 	if m.UsesLogAppendTime {
 		n += 3
@@ -3984,6 +3994,25 @@ func (m *Log) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DefersHistory = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinVoterCount", wireType)
+			}
+			m.MinVoterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsesLogAppendTime", wireType)
@@ -7630,6 +7659,25 @@ func (m *Log) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DefersHistory = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinVoterCount", wireType)
+			}
+			m.MinVoterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsesLogAppendTime", wireType)
