@@ -78,14 +78,18 @@ func mayExpire(log *catalog.Log) bool {
 	return hasHadRetention || len(log.Recoveries) > 0 || catalog.IsInternalLog(log.Name)
 }
 
-// newExpiryFilter finds the last checkpoint before the horizon, and selects the objects whose records it has no longer retained.
+// newExpiryFilter finds the last checkpoint before the horizon in each history that is not superseded, and selects the objects
+// whose records it has no longer retained.
 func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, error) {
 	var base bucket.Range
 	var firstOffset uint64
 	return func(segment bucket.Range) (isExpired bool, err error) {
-		if base.CheckpointIndex != 0 {
-			return p.supersedes(base, segment) || (segment.History == base.History && segment.End.Offset <= firstOffset), nil
+		if base.CheckpointIndex != 0 && segment.History == base.History {
+			return segment.End.Offset <= firstOffset, nil
+		} else if base.CheckpointIndex != 0 && p.supersedes(base, segment) {
+			return true, nil
 		}
+		base = bucket.Range{}
 		if segment.CheckpointIndex != 0 && segment.StoreTime.Before(p.horizon) {
 			base = segment
 			firstOffset, err = p.readFirstOffset(ctx, base)

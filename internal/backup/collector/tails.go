@@ -123,9 +123,10 @@ func (t *tailPass) findSegment(ctx context.Context, r bucket.Range) (bucket.Rang
 }
 
 // supersedes reports whether a forced recovery has ended the history of r before the horizon. segment has a checkpoint, so
-// its history has its own copy of the retained records.
+// its history has its own copy of the retained records. A range that was captured later may be the present history, because a
+// restored directory can continue in a lower generation.
 func (p *pass) supersedes(segment, r bucket.Range) bool {
-	return segment.History.Generation > r.History.Generation && segment.StoreTime.Before(p.horizon)
+	return segment.History.Generation > r.History.Generation && segment.CaptureTime > r.CaptureTime && segment.StoreTime.Before(p.horizon)
 }
 
 // coversRange relies on the segment objects of a history having no gap before each of them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -44,7 +45,11 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 	} else if len(ranges) == 0 {
 		return nil, nil
 	}
-	state, err := p.selectState(ctx, p.Source.SplitHistories(ranges), plan)
+	streams, err := p.removeReplacedHistories(ctx, p.Source.SplitHistories(ranges), plan.Log)
+	if err != nil {
+		return nil, err
+	}
+	state, err := p.selectState(ctx, streams, plan)
 	if err != nil || (state.baseIndex == 0 && state.Extent.End.Offset == state.Start.Offset) {
 		return nil, err
 	}
@@ -57,6 +62,43 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 	return state, nil
 }
 
+// removeReplacedHistories removes the streams that precede the history of log in streams, although its last forced recovery has
+// replaced them: a restored directory may lack earlier recoveries, and then continues in their generation or a lower one.
+// A recovery chooses a random MinOffset, which identifies its history. A higher generation that has uploaded since is newer than log.
+func (p *Plan) removeReplacedHistories(ctx context.Context, streams []*bucket.Stream, log *catalog.Log) ([]*bucket.Stream, error) {
+	if len(streams) == 1 || len(log.Recoveries) == 0 {
+		return streams, nil
+	}
+	recoveryTime := log.Recoveries[len(log.Recoveries)-1].Time().UnixNano()
+	isAfterRecovery := func(r bucket.Range) bool { return r.CaptureTime > recoveryTime }
+	for index, stream := range streams {
+		state, err := p.loadAnyCheckpoint(ctx, stream, listCheckpoints(stream))
+		if err != nil {
+			return nil, err
+		}
+		if state != nil && state.Sequencer.MinOffset() == log.MinOffset() {
+			newer := slices.DeleteFunc(slices.Clone(streams[:index]), func(other *bucket.Stream) bool {
+				return other.History.Generation == stream.History.Generation || !slices.ContainsFunc(other.Ranges, isAfterRecovery)
+			})
+			return append(newer, streams[index:]...), nil
+		}
+	}
+	return streams, nil
+}
+
+// loadAnyCheckpoint returns the state in the first intact one of checkpoints, even if its records are incomplete, or nil.
+func (p *Plan) loadAnyCheckpoint(ctx context.Context, stream *bucket.Stream, checkpoints []bucket.Range) (*State, error) {
+	for _, base := range checkpoints {
+		state, err := loadCheckpoint(ctx, p.Source, stream, base)
+		if err != nil && !isLoss(err) {
+			return nil, err
+		} else if state != nil {
+			return state, nil
+		}
+	}
+	return nil, nil
+}
+
 // selectState starts from the latest checkpoint, up to the requested time, whose records are complete.
 func (p *Plan) selectState(ctx context.Context, streams []*bucket.Stream, plan *LogPlan) (*State, error) {
 	toTime := p.request.ToTime
@@ -67,7 +109,7 @@ func (p *Plan) selectState(ctx context.Context, streams []*bucket.Stream, plan *
 			}
 			state, err := loadCheckpoint(ctx, p.Source, stream, base)
 			if err == nil {
-				return state, p.finishState(ctx, state)
+				return state, p.finishState(ctx, state, plan)
 			} else if !isLoss(err) {
 				return nil, err
 			}
@@ -81,21 +123,45 @@ func (p *Plan) selectState(ctx context.Context, streams []*bucket.Stream, plan *
 	} else if toTime.IsZero() {
 		return nil, fmt.Errorf("%w: the first upload of the log has not ended", bucket.ErrGap)
 	}
-	state, err := loadBeginning(ctx, p.Source, streams[len(streams)-1])
+	state, err := p.selectBeginning(ctx, streams[len(streams)-1])
 	if err != nil {
 		return nil, err
 	}
-	if startTime := time.Unix(0, state.Start.Timestamp); state.Start.Byte > 0 && startTime.After(toTime) {
+	return state, p.finishState(ctx, state, plan)
+}
+
+// selectBeginning returns the state before the first frame of stream, for a requested time that precedes all checkpoints.
+func (p *Plan) selectBeginning(ctx context.Context, stream *bucket.Stream) (*State, error) {
+	state, err := loadBeginning(ctx, p.Source, stream)
+	if err != nil || state.Start.Byte == 0 {
+		return state, err
+	}
+	if startTime := time.Unix(0, state.Start.Timestamp); startTime.After(p.request.ToTime) {
 		return nil, fmt.Errorf("%w: it has no record of the log before %s", bucket.ErrGap, startTime.UTC().Format(time.RFC3339))
 	}
-	return state, p.finishState(ctx, state)
+	// Only the oldest checkpoint shows whether retention has removed the earlier records, or the store has lost them.
+	checkpoints := listCheckpoints(stream)
+	slices.Reverse(checkpoints)
+	oldest, err := p.loadAnyCheckpoint(ctx, stream, checkpoints)
+	if oldest != nil && oldest.Sequencer.FirstOffset() < state.Start.Offset {
+		return nil, fmt.Errorf("%w: no object has the records before offset %d, and the log begins at %d",
+			bucket.ErrGap, state.Start.Offset, oldest.Sequencer.FirstOffset())
+	}
+	return state, err
 }
 
 // finishState adds the records up to the requested time. The latest state ends at its checkpoint, which has the producers.
-func (p *Plan) finishState(ctx context.Context, state *State) error {
-	endByte := state.Extent.End.Byte
-	if !p.request.ToTime.IsZero() {
-		endByte = state.stream.FindEndByte(endByte)
+func (p *Plan) finishState(ctx context.Context, state *State, plan *LogPlan) error {
+	if p.request.ToTime.IsZero() {
+		return state.finish(ctx, state.Extent.End.Byte, nil)
 	}
-	return state.finish(ctx, endByte, func(frame store.FrameInfo) bool { return frame.End.Timestamp <= p.request.ToTime.UnixNano() })
+	endByte, hasLaterFrame := state.stream.FindEndByte(state.Extent.End.Byte), false
+	err := state.finish(ctx, endByte, func(frame store.FrameInfo) bool {
+		hasLaterFrame = frame.End.Timestamp > p.request.ToTime.UnixNano()
+		return !hasLaterFrame
+	})
+	if ranges := state.stream.Ranges; !hasLaterFrame && ranges[len(ranges)-1].Start.Byte > endByte && plan.Warning == nil {
+		plan.Warning = fmt.Errorf("%w: no object has the next records, which may precede the requested time", bucket.ErrGap)
+	}
+	return err
 }

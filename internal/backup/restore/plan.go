@@ -62,7 +62,7 @@ func MakePlan(ctx context.Context, objects objectstore.Store, options envelope.O
 	if err != nil {
 		return nil, err
 	}
-	plan.DamagedObjects = index.DamagedObjects
+	plan.DamagedObjects = append(plan.DamagedObjects, index.DamagedObjects...)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(request.ReadConcurrency, bucket.Concurrency))
 	for position := range plan.Logs {
@@ -82,8 +82,24 @@ func MakePlan(ctx context.Context, objects objectstore.Store, options envelope.O
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	plan.Logs = slices.DeleteFunc(plan.Logs, func(log LogPlan) bool { return plan.laterLogs[log.Log.ID] && log.Origin == nil && log.Err == nil })
+	plan.removeAbsentLogs()
+	if len(plan.Logs) == 0 && request.Log != "" {
+		return nil, fmt.Errorf("%w: the backup of cluster %s has no record of %q at that time", catalog.ErrLogNotFound, plan.Source.ClusterID(), request.Log)
+	}
 	return plan, nil
+}
+
+// removeAbsentLogs removes the logs that did not exist at the requested time. Of two with one name, the later one counts if it
+// has a state then.
+func (p *Plan) removeAbsentLogs() {
+	owners := map[string]ids.LogID{}
+	for _, log := range p.Logs {
+		_, isTaken := owners[log.Log.Name]
+		if !p.laterLogs[log.Log.ID] || log.Origin != nil || (log.Err != nil && !isTaken) {
+			owners[log.Log.Name] = log.Log.ID
+		}
+	}
+	p.Logs = slices.DeleteFunc(p.Logs, func(log LogPlan) bool { return owners[log.Log.Name] != log.Log.ID })
 }
 
 // selectSource never guesses between clusters, because the one that has uploaded last may be a rehearsal.
@@ -92,14 +108,14 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 	if err != nil {
 		return nil, err
 	}
+	candidateIDs := clusterIDs
+	if request.ClusterID != "" {
+		candidateIDs = []string{request.ClusterID} // Its marker may be lost.
+	}
 	var plans []*Plan
 	var descriptions []string
-	for _, id := range clusterIDs {
-		isSkipped := request.Log == "" && id == request.TargetClusterID
-		if request.ClusterID != "" {
-			isSkipped = id != request.ClusterID
-		}
-		if isSkipped {
+	for _, id := range candidateIDs {
+		if request.ClusterID == "" && request.Log == "" && id == request.TargetClusterID {
 			continue
 		}
 		plan := &Plan{Source: bucket.New(objects, options, id), request: request, laterLogs: map[ids.LogID]bool{}}
@@ -134,7 +150,10 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 
 // selectLogs sets Latest and Logs, unless the source has no catalog. It returns the time of Latest.
 func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error) {
-	if err := p.Source.CheckMarker(ctx); err != nil {
+	// The marker has nothing that a restore needs, but another format in it is a refusal.
+	if err := p.Source.CheckMarker(ctx); isLoss(err) && !errors.Is(err, envelope.ErrFormat) {
+		p.DamagedObjects = append(p.DamagedObjects, err.Error())
+	} else if err != nil {
 		return changeTime, err
 	}
 	objects, err := p.Source.ListCatalogs(ctx)
@@ -152,7 +171,7 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 		current = len(objects)
 	}
 	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
-	names := map[string]bool{}
+	owners := map[string]ids.LogID{}
 	for _, index := range []int{current, current - 1} {
 		if index < 0 || index == len(objects) {
 			continue
@@ -165,8 +184,11 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 			}
 		}
 		for _, log := range state.Logs() {
-			if !log.Deleting && !names[log.Name] && (p.request.Log == "" || log.Name == p.request.Log) {
-				names[log.Name], p.laterLogs[log.ID] = true, index != current
+			// The records of a restored log are older than the log, so they do not show that it has had the name.
+			owner, isTaken := owners[log.Name]
+			isCandidate := !isTaken || (owner != log.ID && log.Origin == nil)
+			if isCandidate && !log.Deleting && (p.request.Log == "" || log.Name == p.request.Log) {
+				owners[log.Name], p.laterLogs[log.ID] = log.ID, index != current
 				p.addLog(log)
 			}
 		}

@@ -43,8 +43,14 @@ func (s *Service) GetBackupStatus(ctx context.Context, request *weirv1.GetBackup
 		return response, nil
 	}
 	response.Nodes = s.collectBackupStatuses(ctx, state)
+	// A node with neither a store nor an error runs with --object-store=none. If all do, the backup has ended.
+	isDisabled := func(node *weirv1.NodeBackupStatus) bool { return node.ObjectStore == "" && node.Error == "" }
+	response.Enabled = response.Enabled && slices.ContainsFunc(response.Nodes, func(node *weirv1.NodeBackupStatus) bool { return !isDisabled(node) })
 	unreportedCount := len(state.Logs())
 	for _, node := range response.Nodes {
+		if response.Enabled && isDisabled(node) {
+			node.Error = "the node runs with --object-store=none, so the logs that it leads are not uploaded"
+		}
 		response.OldestPendingSeconds = max(response.OldestPendingSeconds, node.OldestPendingSeconds)
 		response.PendingLogCount += node.PendingLogCount
 		unreportedCount -= int(node.LedLogCount)
@@ -108,7 +114,7 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	expectedOffsets := s.waitForUploads(ctx, state)
+	expectedOffsets, pendingLogs := s.waitForUploads(ctx, state)
 	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
 	s.Backup.WaitForCatalog(ctx, state, uploadTimeout)
 	plan, err := s.Backup.PlanRestore(ctx, request, true)
@@ -144,6 +150,9 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 			addFailure(convertLogPlan(log.Name, logPlan, errors.New("the log has no leader that knows its end")))
 		case logPlan.NextOffset < expectedOffset:
 			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("the backup ends at offset %d, the log at %d", logPlan.NextOffset, expectedOffset)))
+		case pendingLogs[log.ID] && len(log.Recoveries) > 0:
+			// The offsets in the backup may be those of a history that a forced recovery has replaced.
+			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("the upload after the last forced recovery has not reached offset %d", expectedOffset)))
 		default:
 			response.CheckedBytes += logPlan.SizeBytes
 		}
@@ -152,8 +161,9 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 }
 
 // waitForUploads returns the first end that the leader of each log reports, once that is uploaded or after uploadTimeout.
-func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) map[ids.LogID]uint64 {
-	endOffsets := map[ids.LogID]uint64{}
+// pendingLogs has the logs whose upload has not reached it.
+func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) (endOffsets map[ids.LogID]uint64, pendingLogs map[ids.LogID]bool) {
+	endOffsets, pendingLogs = map[ids.LogID]uint64{}, map[ids.LogID]bool{}
 	pending := slices.Clone(state.Logs())
 	for deadline := time.Now().Add(uploadTimeout); ; {
 		surveyed := s.surveyLogs(ctx, state, pending)
@@ -165,7 +175,10 @@ func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) map[
 			return s.cluster.Catalog().IsLogDeleted(log.ID) || (view.leader != nil && view.leader.UploadedOffset >= endOffsets[log.ID])
 		})
 		if len(pending) == 0 || time.Now().After(deadline) || !timer.Wait(ctx, backupPollInterval) {
-			return endOffsets
+			for _, log := range pending {
+				pendingLogs[log.ID] = true
+			}
+			return endOffsets, pendingLogs
 		}
 	}
 }

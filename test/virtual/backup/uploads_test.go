@@ -104,6 +104,7 @@ func TestNodeWithWrongSettingsWritesNothing(t *testing.T) {
 			"encrypted with another key":  func(s *config.ObjectStore) { s.KeyFile = virtual.WriteKeyFile(t, "b") },
 			"no key is configured":        func(s *config.ObjectStore) { s.KeyFile = "" },
 			"without --object-store":      func(s *config.ObjectStore) { s.URL = "" },
+			"with --object-store=none":    func(s *config.ObjectStore) { s.URL = config.NoObjectStore },
 		} {
 			node.Terminate()
 			time.Sleep(maxLoss)
@@ -115,6 +116,13 @@ func TestNodeWithWrongSettingsWritesNothing(t *testing.T) {
 			require.Contains(t, getStatus(t, c).Nodes[2].Error, expectedError)
 			require.Equal(t, objects, c.ObjectStore.CopyObjects())
 		}
+		for _, node := range c.Nodes {
+			node.Kill()
+			node.Settings.ObjectStore.URL = config.NoObjectStore
+			node.Start()
+		}
+		time.Sleep(maxLoss)
+		require.False(t, getStatus(t, c).Enabled)
 	})
 }
 

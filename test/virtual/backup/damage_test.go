@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func TestRestoreToATimeReportsAMissingObject(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		beforeCreation := time.Now()
+		time.Sleep(time.Millisecond)
+		c.CreateLogs(1, "log")
+		var times []time.Time
+		for round := range 3 {
+			appendValues(t, c, "log", round*10, round*10+10, 100)
+			times = append(times, time.Now())
+			time.Sleep(maxLoss)
+		}
+		tails := selectObjects(c, "/tails/")
+		keys := slices.Sorted(maps.Keys(tails))
+		require.Len(t, keys, 3)
+		planRestore := func(toTime time.Time) (*weirv1.RestoreResponse, error) {
+			return c.Admin().Restore(t.Context(), &weirv1.RestoreRequest{
+				ObjectStore: virtual.ObjectStoreURL, Log: "log", NewName: "copy", ToTimeUnixNanos: toTime.UnixNano(),
+			})
+		}
+		for index, key := range keys[:2] {
+			response, err := planRestore(times[index])
+			require.NoError(t, err)
+			require.Empty(t, response.Warnings)
+			require.EqualValues(t, index*10+10, response.Logs[0].NextOffset)
+
+			c.ObjectStore.SetObject(key, nil)
+			response, err = planRestore(times[index])
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(response), "gap", "index=%d", index)
+			c.ObjectStore.SetObject(key, tails[key])
+		}
+		_, err := planRestore(beforeCreation)
+		require.ErrorContains(t, err, "not found")
+	})
+}
+
+func TestRestoreNeedsNoIntactMarker(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		clusterID := getClusterID(t, c)
+		markers := selectObjects(c, "/clusters/")
+		require.Len(t, markers, 1)
+		for key, content := range markers {
+			for name, replacement := range map[string][]byte{"truncated": content[:len(content)/2], "missing": nil} {
+				c.ObjectStore.SetObject(key, replacement)
+				response := restore(t, c, &weirv1.RestoreRequest{ClusterId: clusterID, Log: "log", NewName: name})
+				require.Contains(t, fmt.Sprint(response.Warnings), "clusters/")
+				require.Equal(t, readValues(t, c, "log"), readValues(t, c, name))
+			}
+		}
+	})
+}
