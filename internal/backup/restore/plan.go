@@ -171,7 +171,7 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 		current = len(objects)
 	}
 	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
-	owners := map[string]ids.LogID{}
+	isListed := map[ids.LogID]bool{}
 	for _, index := range []int{current, current - 1} {
 		if index < 0 || index == len(objects) {
 			continue
@@ -184,16 +184,20 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 			}
 		}
 		for _, log := range state.Logs() {
-			// The records of a restored log are older than the log, so they do not show that it has had the name.
-			owner, isTaken := owners[log.Name]
-			isCandidate := !isTaken || (owner != log.ID && log.Origin == nil)
+			// The records of a restored log are older than the log, so they do not show that it has existed.
+			isCandidate := index == current || (!isListed[log.ID] && !isRestoredAfter(log, p.request.ToTime))
 			if isCandidate && !log.Deleting && (p.request.Log == "" || log.Name == p.request.Log) {
-				owners[log.Name], p.laterLogs[log.ID] = log.ID, index != current
+				isListed[log.ID], p.laterLogs[log.ID] = true, index != current
 				p.addLog(log)
 			}
 		}
 	}
 	return objects[0].Time, nil
+}
+
+// isRestoredAfter relies on a restore being a recovery without a survivor.
+func isRestoredAfter(log *catalog.Log, toTime time.Time) bool {
+	return slices.ContainsFunc(log.Recoveries, func(r catalog.Recovery) bool { return r.Survivor == 0 && r.Time().After(toTime) })
 }
 
 func (p *Plan) addLog(log *catalog.Log) {

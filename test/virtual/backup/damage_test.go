@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -65,5 +67,48 @@ func TestRestoreNeedsNoIntactMarker(t *testing.T) {
 				require.Equal(t, readValues(t, c, "log"), readValues(t, c, name))
 			}
 		}
+	})
+}
+
+func TestLostObjectIsUploadedAgain(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		for key := range selectObjects(c, "/tails/") {
+			c.ObjectStore.SetObject(key, nil)
+		}
+		appendValues(t, c, "log", 10, 20, 100)
+		time.Sleep(time.Minute)
+		require.Zero(t, getStatus(t, c).PendingLogCount)
+		response, err := c.Admin().VerifyBackup(t.Context(), &weirv1.VerifyBackupRequest{})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "lost-object", func(check require.TestingT) { require.Empty(check, response.Failures) })
+	})
+}
+
+func TestRestoreEndsBeforeDamagedRecords(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		// The damage is in another block of the second object than its directory.
+		for round, sizeBytes := range []int{100, 45_000, 100} {
+			appendValues(t, c, "log", round*10, round*10+10, sizeBytes)
+			verifyBackup(t, c)
+		}
+		tails := selectObjects(c, "/tails/")
+		key := slices.Sorted(maps.Keys(tails))[1]
+		damaged := slices.Clone(tails[key])
+		damaged[100] ^= 1
+		c.ObjectStore.SetObject(key, damaged)
+		_, err := tryRestore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		knownbug.ExpectFailure(t, "damaged-object", func(check require.TestingT) { require.NoError(check, err) })
+
+		// The procedure of docs/backup.md.
+		require.ErrorContains(t, err, path.Base(key))
+		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy"})
+		require.NoError(t, err)
+		c.ObjectStore.SetObject(key, nil)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		require.Len(t, readValues(t, c, "copy"), 10)
 	})
 }

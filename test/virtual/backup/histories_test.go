@@ -129,5 +129,13 @@ func TestRestoreToATimeSelectsTheLogThatThenHadTheName(t *testing.T) {
 		require.Equal(t, first, readValues(t, c, "first"))
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "second", ToTimeUnixNanos: secondTime.UnixNano()})
 		require.Equal(t, second, readValues(t, c, "second"))
+
+		// The next catalog object has a copy, whose records precede the requested time although the copy does not.
+		time.Sleep(maxLoss)
+		toTime := time.Now()
+		time.Sleep(maxLoss)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "later"})
+		verifyBackup(t, c)
+		require.EqualValues(t, 3, restore(t, c.StartSuccessor(), &weirv1.RestoreRequest{ToTimeUnixNanos: toTime.UnixNano()}).LogCount)
 	})
 }
