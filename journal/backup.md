@@ -123,6 +123,34 @@ The last lets a restore to a time end with an empty segment, which the store tur
 - A cluster that was started with a wrong key, for a restore that then failed, left its marker. Every later restore failed on it. An unreadable backup without ranges is now no candidate.
 - The first status read the oldest pending record during the call, so a hung disk would have hung `/metrics`. A goroutine now samples it.
 
+## Independent test
+
+The test ran real processes against a directory, and against SeaweedFS 4.18 behind a proxy. Its checker compared each acknowledged record, key and offset with the restored cluster, and reported a planted difference.
+The envelope was read and its objects were damaged; neither showed a fault.
+
+| Case | Result |
+|---|---|
+| Five kills under load, a third of the requests answered with 409, 503 or not at all, and 15 s of 507. Then the loss of all nodes, and a restore with flipped bits and a kill of all nodes | Exact prefixes. The oldest lost record was 1.6 s old. No append failed during the 507s, and nothing wrote to the source |
+| Appends to that cluster, its loss, the return of the first one, and a second restore | Nothing mixed; 2.7 s lost |
+| 1,002 logs at 4,000 appends/s, with one kill | The oldest pending record was at most 6.6 s old. The restore of 111 MiB took under 8 s |
+| A power loss on one voter and an erased disk on another, during a restore of 117 MiB | Exact |
+| A rolling upgrade from v0.3.0, then Kafka batches in four codecs; `weir dev` directories of v0.3.0, also secured | Exact, with old keys and cursors. The secured backup had no plaintext |
+| A topic with added partitions and a group; retention; a period with `--object-store none`; collection of objects aged by 8 days | Exact |
+| One PUT that hangs | The oldest pending record was 15 s old, because an attempt times out after 10 s |
+
+| Found | Fix |
+|---|---|
+| A rollback to a directory copy that lacks two forced recoveries continues in a lower generation. A restore returned the replaced history, the verification accepted it, and the collector deleted the present one | The plan finds the catalog's history by its random `MinOffset`. Only a later capture supersedes a range, and each remaining history expires by its own checkpoint. A recovered log verifies only once its leader confirms the upload |
+| `--to-time` ended at a missing object without a warning, and reported success for no log | A warning, or an error if the beginning is missing |
+| `--to-time` returned a deleted log instead of its successor, if no catalog object lay between them. It also returned a copy that was restored later | Both logs of a name are planned, and the later one counts if it has a state then. A restored log counts from its restore |
+| A damaged or missing marker prevented every restore | It is a warning |
+| With `--object-store none`, `weir backup status` said that all reported records were uploaded | It says that there is no backup, or names those nodes. `weir status` still does not name a single such node |
+
+Ordering histories by time alone would have let a slow clock select a replaced one. A replaced history of the same or a higher generation is now never superseded, so its objects, and the tail objects that it shares, stay until a higher generation or the log's deletion.
+
+Three finds are in [known-issues.md](../docs/known-issues.md): `lost-object`, `damaged-object` and `rolled-back-client`. A collector that checked for gaps between segment objects would only delay the first, since nothing uploads
+a range again. That needs the counter of step 6 below. Reading all frames in the plan would fix the second, but one node would then read the whole backup.
+
 ## What remains
 
 In this order:
