@@ -1,0 +1,60 @@
+# Compressed batches, and Fetch
+
+## Problem
+
+weir decompressed each Kafka batch and stored its records. A zstd payment took 563 bytes against Kafka's 105, and six disk writes carried them.
+Fetch allocated each read, decoded it into `record.Stored` values, encoded those again, and read one partition after another: 5 CPU seconds per GB against 0.6 to 0.9.
+
+## The stored form
+
+[storage-format.md](../docs/storage-format.md#compressed-batches) has the layout. Only the receiving node decompresses a batch. These options were weighed, not built:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How replicas index keys | 4 bytes per distinct key in the frame | Each replica decompresses: three times the CPU time, and the unapplied entries' key filter would do it in the event loop |
+| How a retry is recognised | The hash of the plain records, in the frame | A hash of the compressed bytes: KafkaJS renews its timestamps, and a retry can cross the rise of the cluster version |
+| What a reader holds | A copy of the records that it asked for | Aliases into the expanded batch: a page of one record would pin 8 MiB that no budget counts |
+| Uncompressed Kafka batches | Converted, as before | Stored as they are: about 3 bytes more per record, and a header for each batch of one record |
+| A record above `--max-append-bytes` in a batch below it | Refused | Accepted as by Kafka: the budgets of responses assume that bound |
+
+Readers decompress under the read budget, which counts 1 MiB for what may expand to 8 MiB. So expansions can take about an eighth of the memory limit.
+The sequencer decompresses in one case, in the event loop: the first batch of a new producer epoch whose timestamps overlap stored ones.
+
+The Go client compresses from 16 KiB on, if that saves a quarter. `BenchmarkCompression` gives 320 to 350 MB/s for JSON, which shrinks to 11 or 12% at 16 KiB, 128 KiB
+and 1 MiB alike, and 1.4 to 2.1 GB/s for the attempt on random bytes. Smaller thresholds were not measured. Its size limit stays on the plain records, so that whether an
+append is valid depends neither on its contents nor on the cluster version. Fetch decompresses these batches, because the application chose no codec and KafkaJS has no zstd.
+
+## Fetch
+
+A partition's frames are read into a pooled buffer and copied once into a pooled part of the response, with up to eight disk reads per request.
+Results are accepted in the order of the request. In the order of completion, a busy partition in memory could starve an earlier one with a large batch.
+Missing or damaged ranges fall back to the read of single records, which asks other replicas.
+
+Three nodes and Kafka's performance tools shared three cores of a machine with a load average near 90, at a fifth of the record counts. One run each; the
+brokers' CPU seconds per GB of payload:
+
+| Records, 16 partitions | Stored bytes: before, after, Kafka | Written: before, after | Fetched: before, after |
+|---|---|---|---|
+| 1 KiB | 1,031, 1,031, 1,034 | 9.7, 9.9 | 4.4, 1.5 |
+| 100 B | 106, 106, 110 | 17.3, 16.1 | 5.5, 3.0 |
+| JSON with lz4 | 566, 183, 183 | 10.9, 5.9 | 3.1, 0.7 |
+| JSON with zstd | 566, 105, 104 | 11.4, 5.6 | 3.7, 0.5 |
+
+A client that only fetches costs 1.0 to 1.1 s/GB at 1 KiB: 25% in the socket's write, 18% in kmsg's copy of the response, 19% in two checksums.
+At 100 B it costs 2.0 s/GB, and the difference is the conversion of records.
+
+**Wrong guess:** that measuring each record twice mattered at 100 B. Without the second measurement it was 1.88 and 2.01 s/GB against 1.99 and 2.00, so that was dropped.
+
+## Not built
+
+- **Reading ahead.** A connection would read its next response while the client handles the last, under the response budget and with a timeout for consumers that leave.
+  Today the disk is idle during that time.
+- **No copy of the response.** Write the partitions' buffers with `writev` between the fields that kmsg encodes.
+- **Writing a large batch once.** [write-once.md](write-once.md) rejected shared segments, but a large batch could go straight to its own log's file. The obstacle is that a frame is
+  known only at commit: the sequencer assigns its offset, hash and seal, and may drop it as a duplicate. So the body would need a place of its own:
+  1. A replica writes a body of at least 256 KiB to a per-log body file with direct I/O, and the WAL gets the entry's header with the file, position, size and hash.
+  2. It acknowledges after both syncs. Recovery treats a reference whose body fails its hash like a torn WAL write.
+  3. Apply writes a frame whose body is that reference. Reads and exports resolve it, so the stream's bytes and hashes stay the same on all replicas.
+  4. A body file is removed with the last segment or entry that names it. Overwritten and duplicate entries leave dead space.
+
+  That costs an fsync per busy log and group commit, and a second kind of file in repair, snapshots, archives and conversion. It needs a power-loss sweep of its own.
