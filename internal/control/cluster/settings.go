@@ -30,7 +30,8 @@ func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID) error {
 		return nil // Every node has the settings with which the log was created.
 	}
 	reachable := c.probeReplicas(ctx, log)
-	if log.MayHaveQuorumWithout(reachable) {
+	// Only a leader knows the voters of a move, and one that is a loan has an unreachable replica throughout.
+	if !log.Moving && log.MayHaveQuorumWithout(reachable) {
 		return fmt.Errorf("%w: the change is recorded, but the replicas of log %q on %s have not confirmed it, "+
 			"and the log keeps its former settings until it has a majority",
 			catalog.ErrPrecondition, log.Name, formatUnconfirmedNodes(state, log, reachable))
