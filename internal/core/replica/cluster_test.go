@@ -340,7 +340,7 @@ func (c *testCluster) requireConvergence(loads ...*load) {
 		leader := c.findLeader(first.log)
 		require.NotNil(c.t, leader)
 		status := leader.replica.Status()
-		require.True(c.t, status.ToleratesVoterLoss)
+		require.True(c.t, status.ToleratesVoterLoss(time.Second))
 		for _, id := range status.Configuration.Voters {
 			member := c.getMember(id.Node(), first.log)
 			require.Equal(c.t, status.CommitIndex, member.checkpoint.Index, "log=%d replica=%v", first.log, id)

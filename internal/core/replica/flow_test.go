@@ -28,7 +28,7 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 
 	leader := c.findLeader(firstLog)
 	status := leader.replica.Status()
-	require.False(t, status.ToleratesVoterLoss)
+	require.False(t, status.ToleratesVoterLoss(time.Second))
 	require.Equal(t, StatePaused, status.Followers[1].State)
 	require.InEpsilon(t, 10*1000*recordBytes, status.Followers[1].LagBytes, 0.1)
 	require.Equal(t, StateRecovering, c.getMember(3, firstLog).replica.Status().State)
@@ -37,7 +37,7 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 	slow.applyRate = unlimitedRate
 	slow.transferRate = 1500 * recordBytes
 	c.runFor(25 * time.Second)
-	require.True(t, leader.replica.Status().ToleratesVoterLoss, "the transfer must converge under load")
+	require.True(t, leader.replica.Status().ToleratesVoterLoss(time.Second), "the transfer must converge under load")
 	c.requireConvergence(writer)
 	require.Zero(t, writer.countFailures())
 	require.Less(t, writer.maxLatency, 3*time.Millisecond)
@@ -414,12 +414,12 @@ func TestTransferSlowerThanWriters(t *testing.T) {
 			c.runFor(5 * time.Second)
 			require.Equal(t, throttleWriters, leader.Status().WriteLimit > 0)
 			elapsed := 5 * time.Second
-			for ; elapsed < 40*time.Second && !leader.Status().ToleratesVoterLoss; elapsed += time.Second {
+			for ; elapsed < 40*time.Second && !leader.Status().ToleratesVoterLoss(time.Second); elapsed += time.Second {
 				c.runFor(time.Second)
 			}
 			t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d",
 				throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
-			require.Equal(t, throttleWriters, leader.Status().ToleratesVoterLoss)
+			require.Equal(t, throttleWriters, leader.Status().ToleratesVoterLoss(time.Second))
 			require.Equal(t, throttleWriters, writer.counts[CodeBusy] > 0)
 			c.runFor(time.Second)
 			require.Zero(t, leader.Status().WriteLimit)

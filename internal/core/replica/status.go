@@ -83,14 +83,25 @@ type Status struct {
 	Followers []FollowerStatus
 	// HasHistoryOnAllVoters is raft.Raft.HasHistoryOnAllVoters.
 	HasHistoryOnAllVoters bool
-	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
-	ToleratesVoterLoss bool
 	// IsTransferSlow means that every quorum needs fsyncs that make a leadership transfer fail appends.
 	IsTransferSlow bool
 	// StallCause is why the log cannot commit appends now.
 	StallCause StallCause
 	// WriteLimit is the limit on writers in bytes per second under credit.Limits.ThrottleWriters, or zero.
 	WriteLimit int64
+}
+
+// ToleratesVoterLoss reports whether a leader's log would still commit within timeout after the loss of any one voter.
+func (s Status) ToleratesVoterLoss(timeout time.Duration) bool {
+	usable := []ids.ReplicaID{s.ID}
+	for _, follower := range s.Followers {
+		if follower.CanAcknowledge(timeout) {
+			usable = append(usable, follower.ID)
+		}
+	}
+	return !slices.ContainsFunc(usable, func(lost ids.ReplicaID) bool {
+		return !s.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && slices.Contains(usable, id) })
+	})
 }
 
 // CountHistoryCopies returns the number of replicas that a leader reaches, and that have every record.
@@ -214,9 +225,6 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 	status.StallCause = r.findStallCause(status.Configuration.HasQuorum(isHealthy))
 	status.HasHistoryOnAllVoters = r.core.HasHistoryOnAllVoters()
 	status.IsTransferSlow = r.isTransferSlow()
-	status.ToleratesVoterLoss = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
-		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && isHealthy(id) })
-	})
 }
 
 // Term returns the current Raft term.

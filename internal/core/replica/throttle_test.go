@@ -32,7 +32,7 @@ func TestWritersOfManyLogsAreThrottledUntilTheirNodeCatchesUp(t *testing.T) {
 	require.Positive(t, writer.counts[CodeBusy])
 	for _, member := range c.getNode(1).members {
 		status := member.replica.Status()
-		require.True(t, status.ToleratesVoterLoss, "log=%d", member.log)
+		require.True(t, status.ToleratesVoterLoss(time.Second), "log=%d", member.log)
 		require.Zero(t, status.WriteLimit, "log=%d", member.log)
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
@@ -34,7 +35,9 @@ var replicaGauges = [...]replicaGauge{
 	newReplicaCount("weir_replicas_recovering", "Replicas on the node that are paused, receive a snapshot or replay the WAL.",
 		func(s *replica.Status) bool { return s.State != replica.StateReplicating }),
 	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",
-		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.ToleratesVoterLoss }),
+		func(s *replica.Status) bool {
+			return len(s.Followers) > 0 && !s.ToleratesVoterLoss(weirv1.DefaultAppendTimeout)
+		}),
 	newReplicaCount("weir_replicas_missing_history", "Replicas on the node that lack old records or keys, and have yet to fetch them.",
 		func(s *replica.Status) bool { return s.LacksHistory }),
 	newReplicaCount("weir_logs_with_one_history_copy", "Replicated logs that the node leads and whose whole history is on at most one reachable replica.",

@@ -14,10 +14,12 @@ import (
 // hasSpare reports whether appends would go on after the loss of one more voter.
 func (v *logView) hasSpare() bool { return v.log.ReplicaCount > 1 && v.canCommit() && !v.lacksSpare() }
 
-// countHistoryCopies counts the replicas that have answered, and have every record up to their newest entries.
+// countHistoryCopies counts the replicas that have answered, and have every committed record without known damage. One that
+// follows the leader may lag by the entries that are on their way.
 func (v *logView) countHistoryCopies() uint32 {
 	return uint32(v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return status.State == string(replica.StateReplicating) && status.VoterCount > 0 && !status.LacksHistory
+		isCurrent := (v.leader != nil && status.Leader == v.leader.Node) || max(status.LastIndex, status.CommitIndex) >= v.newest.GetCommitIndex()
+		return status.State == string(replica.StateReplicating) && status.VoterCount > 0 && isCurrent && !status.LacksHistory && !status.HasDamage
 	}))
 }
 

@@ -22,6 +22,8 @@ type logView struct {
 	leader, newest *weirv1.ReplicaStatus
 	// hungNodes names the replicas' nodes whose fsyncs outlast the default timeout of an append.
 	hungNodes []string
+	// unwritableReplicas have answered, and are on full or hung disks.
+	unwritableReplicas []*weirv1.ReplicaStatus
 	// confirmedFollowers has the IDs of the unreachable replicas that count towards the quorum.
 	confirmedFollowers []uint64
 }
@@ -41,6 +43,9 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 		view.replicas = append(view.replicas, status)
 		if fromMilliseconds(v.nodes[id.Node()].GetFsyncDelayMs()) >= weirv1.DefaultAppendTimeout {
 			view.hungNodes = append(view.hungNodes, status.Node)
+		}
+		if !v.canWrite(status) {
+			view.unwritableReplicas = append(view.unwritableReplicas, status)
 		}
 		if status.Role == string(replica.RoleLeader) && status.Term >= view.leader.GetTerm() {
 			view.leader = status
@@ -135,7 +140,9 @@ func (v *logView) isDegraded() bool { return v.countReplicas(v.isFollowing) < v.
 
 // lacksSpare reports whether the loss of one more voter would stop a log that should survive it.
 func (v *logView) lacksSpare() bool {
-	return v.log.ReplicaCount > 1 && v.countReplicas(v.isFollowing) <= v.getQuorumSize()
+	return v.log.ReplicaCount > 1 && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return v.isFollowing(status) && !slices.Contains(v.unwritableReplicas, status)
+	}) <= v.getQuorumSize()
 }
 
 // hasRecovery reports whether a replica is receiving a snapshot.
@@ -165,6 +172,8 @@ func (v *logView) describeProblem() string {
 			details = append(details, fmt.Sprintf("the replica on %s does not vote yet", status.Node))
 		case v.leader != nil && !v.isFollowing(status):
 			details = append(details, fmt.Sprintf("the replica on %s does not follow the leader", status.Node))
+		case slices.Contains(v.unwritableReplicas, status):
+			details = append(details, fmt.Sprintf("the replica on %s is on a full or hung disk", status.Node))
 		}
 		if status.LacksHistory {
 			details = append(details, describeMissingHistory(status))
