@@ -90,3 +90,27 @@ A loan is a move that lasts as long as its node is absent, so from 10 s after an
 
 Taking the home voters as the configuration would be wrong: a loan can also start while a recovered log still grows from one voter. The catalog therefore records the size of the
 smallest configuration since the log was last settled, from the start of a loan on. Ordinary moves do not record it, because they also run below cluster version 4, and are short.
+
+## Independent test
+
+Six and seven real processes ran with segments of 64 KiB and `--lend-after 2s`, with and without an object store. Clients recorded each acknowledged append, and
+checked reads, seeks by time, lookups, repeated keys, cursors and Kafka fetches against that record. The checker reported the prefix that a forced recovery had dropped, so it can fail.
+
+- **Twelve random runs** of 130 s overlapped kills, freezes, power losses, slow and full disks, damage, erased and restored directories, lost WALs, moves, resizes and transfers of leadership.
+  Some destroyed a disk whenever the status claimed a spare and two copies.
+- **During a loan**: decommissioning of the absent node, of a voter and of the lender; a shrink to one replica; a lower retention; an erased and a restored voter; a lender with a full disk,
+  without its WAL, or without the file of its missing range; damage on both sources; forced recoveries and deletions; an upgrade from v0.3.0 before it.
+- **During a fill**: 22 power losses, and a deletion.
+
+No acknowledged record, key or cursor was lost, and no read skipped one. The finds:
+
+| Find | Cause | Result |
+|---|---|---|
+| During a loan, `log update` failed with "keeps its former settings", although a lower retention had removed records | A loan is a move, and in a move any one unreachable replica was taken for a possible majority | Fixed: the leader's confirmation decides |
+| `has_spare` and its metric counted a follower on a full or hung disk | They looked only at the flow state, which changes once the backlog is full | Fixed |
+| `min_history_copies` was 2 for a record that both replicas knew to be damaged, and 1 where a returned holder lacked the newest records and the tail the others | It counted every replica without a missing range | Fixed. The leader's metric cannot see damage |
+| A loan forbids the log's deletion | The same rule about moves. It is right here: the absent replica could be the sole voter of an unfinished growth | Open. The deleted replicas would have to report a committed configuration of which they are a majority |
+| A forced recovery does not join a tail with a holder that has its whole missing range | After a restart without a leader, the holder does not know that its last entries have committed, and exports only applied frames | Open. The tail's hash could verify them |
+
+The scenario `s2` has become weaker at its small size. Its bound on the bytes received allows for those missed in interruptions, which were 44% of the log in one run, more than
+a transfer that began again after the kill would repeat. The tests of the fetcher and the engine do fail if a piece is discarded when it is opened again.
