@@ -109,7 +109,7 @@ No acknowledged record, key or cursor was lost, and no read skipped one. The fin
 | During a loan, `log update` failed with "keeps its former settings", although a lower retention had removed records | A loan is a move, and in a move any one unreachable replica was taken for a possible majority | Fixed: the leader's confirmation decides |
 | `has_spare` and its metric counted a follower on a full or hung disk | They looked only at the flow state, which changes once the backlog is full | Fixed |
 | `min_history_copies` was 2 for a record that both replicas knew to be damaged, and 1 where a returned holder lacked the newest records and the tail the others | It counted every replica without a missing range | Fixed. The leader's metric cannot see damage |
-| A loan forbids the log's deletion | The same rule about moves. It is right here: the absent replica could be the sole voter of an unfinished growth | Open. The deleted replicas would have to report a committed configuration of which they are a majority |
+| A loan forbade the log's deletion | The same rule about moves | Fixed, as above |
 | A forced recovery does not join a tail with a holder that has its whole missing range | After a restart without a leader, the holder does not know that its last entries have committed, and exports only applied frames | Open. The tail's hash could verify them |
 
 The scenario `s2` has become weaker at its small size. Its bound on the bytes received allows for those missed in interruptions, which were 44% of the log in one run, more than

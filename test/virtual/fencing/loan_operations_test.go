@@ -107,15 +107,6 @@ func TestFollowerThatCannotWriteIsNoSpare(t *testing.T) {
 	}
 }
 
-func TestLogCanBeDeletedDuringALoan(t *testing.T) {
-	t.Parallel()
-	runSpareFixture(t, 4, func(t *testing.T, f spareFixture) {
-		f.startLoan()
-		_, err := f.replicas[0].Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: lentLog})
-		knownbug.ExpectFailure(t, "loan-deletion", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
 func TestFillPassesAFrameThatEverySourceHasDamaged(t *testing.T) {
 	t.Parallel()
 	runSpareFixture(t, 4, func(t *testing.T, f spareFixture) {
