@@ -12,6 +12,26 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
+const earliestTimestamp = -2
+
+// recreateTopic replaces the topic, which gets one record first, by an empty one. It returns the new leader.
+func recreateTopic(t *testing.T, c *virtual.Cluster, leader *virtual.Node) broker {
+	b := connectBroker(t, c, leader)
+	appendValues(c, leader, "old")
+	requireCode(t, nil, b.deleteTopic(topicName))
+	requireCode(t, nil, b.createTopic(topicName, 1, 3))
+	return connectBroker(t, c, c.FindLeader(topicName))
+}
+
+// fetchGroupOffset returns the offset of the group of commitOffset.
+func fetchGroupOffset(t *testing.T, sender *kgo.Client) int64 {
+	topics := []kmsg.OffsetFetchRequestTopic{{Topic: topicName, Partitions: []int32{0}}}
+	response, err := (&kmsg.OffsetFetchRequest{Group: "ledger", Topics: topics}).RequestWith(t.Context(), sender)
+	require.NoError(t, err)
+	requireCode(t, nil, response.Topics[0].Partitions[0].ErrorCode)
+	return response.Topics[0].Partitions[0].Offset
+}
+
 // fetchValues returns the values that a consumer at offset takes from one response.
 func (b broker) fetchValues(offset int64, leaderEpoch int32) (values []string) {
 	b.t.Helper()
@@ -50,12 +70,8 @@ func TestUnvalidatedFetchBeyondARecoveryIsRefused(t *testing.T) {
 // librdkafka and kafka-python keep their offset when a topic is created again.
 func TestOffsetOfAFormerTopicContinuesAtTheFirstRecord(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
-		b := connectBroker(t, c, leader)
-		appendValues(c, leader, "old")
-		requireCode(t, nil, b.deleteTopic(topicName))
-		requireCode(t, nil, b.createTopic(topicName, 1, 3))
+		b := recreateTopic(t, c, leader)
 		leader = c.FindLeader(topicName)
-		b = connectBroker(t, c, leader)
 		require.Empty(t, b.fetchValues(1, -1))
 		appendValues(c, leader, "new 1", "new 2")
 		for offset := range int64(2) {
@@ -67,17 +83,12 @@ func TestOffsetOfAFormerTopicContinuesAtTheFirstRecord(t *testing.T) {
 // Sarama compares a group's offset with the partition's earliest, and by default skips to the end if it is lower.
 func TestGroupOfAFormerTopicContinuesAtTheEarliestOffset(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
-		b := connectBroker(t, c, leader)
-		appendValues(c, leader, "old")
-		requireCode(t, nil, b.deleteTopic(topicName))
-		requireCode(t, nil, b.createTopic(topicName, 1, 3))
+		b := recreateTopic(t, c, leader)
 		leader = c.FindLeader(topicName)
-		b = connectBroker(t, c, leader)
 		sender := c.NewKafkaClient("consumer")
 		// Java's commitSync includes the former offset of a partition that has no new record yet, and repeats it after a refusal.
 		requireCode(t, nil, commitOffset(t, sender, 1, -1))
 		requireEarliestOffset := func() {
-			const earliestTimestamp = -2
 			response, err := (&kmsg.OffsetFetchRequest{Group: "ledger"}).RequestWith(t.Context(), sender)
 			require.NoError(t, err)
 			require.Equal(t, b.listOffset(topicName, earliestTimestamp).Offset, response.Topics[0].Partitions[0].Offset)
