@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -32,6 +33,13 @@ type frameRun struct {
 	from Position
 	// candidates has the stream bytes at which a frame with the key may start. It is sorted and not empty.
 	candidates []uint64
+}
+
+// runPart is the matches in consecutive uncompressed frames, oldest first, or a copy of one compressed frame. The matches of
+// the compressed frames of one run can have thousands of times its size.
+type runPart struct {
+	matches    []record.Stored
+	compressed frame
 }
 
 // listCandidates returns, in ascending order, the stream bytes of v that the entries with keyHash can mean.
@@ -99,12 +107,12 @@ func (k *keySearch) searchCandidates(v view, candidates []uint64) (needsMore boo
 func (k *keySearch) readPending() error {
 	pending := k.pending
 	k.pending = nil
-	matches := make([][]record.Stored, len(pending))
+	parts := make([][]runPart, len(pending))
 	errs := make([]error, len(pending))
 	for low := 0; low < len(pending) && !k.isFull; low += maxConcurrentFrames {
 		high := min(low+maxConcurrentFrames, len(pending))
-		query := record.KeyQuery{Key: k.key, Until: k.Until, MaxRecords: max(k.MaxRecords-len(k.records), 1)}
-		read := func(i int) { matches[i], errs[i] = pending[i].readMatches(query) }
+		query := k.buildKeyQuery()
+		read := func(i int) { parts[i], errs[i] = pending[i].readParts(query) }
 		var group sync.WaitGroup
 		for i := low + 1; i < high; i++ {
 			group.Go(func() { read(i) })
@@ -112,13 +120,34 @@ func (k *keySearch) readPending() error {
 		read(low)
 		group.Wait()
 		for i := low; i < high && !k.isFull; i++ {
+			if errs[i] == nil {
+				errs[i] = k.addParts(parts[i])
+			}
 			if errs[i] != nil {
 				return k.store.explainError(errs[i], *pending[i].view)
 			}
-			for _, match := range slices.Backward(matches[i]) {
-				k.add(match)
+			parts[i] = nil
+		}
+	}
+	return nil
+}
+
+func (k *keySearch) buildKeyQuery() record.KeyQuery {
+	return record.KeyQuery{Key: k.key, Until: k.Until, MaxRecords: max(k.MaxRecords-len(k.records), 1)}
+}
+
+// addParts adds the matches of parts, newest first. It decompresses one frame at a time, and none once the result is full.
+func (k *keySearch) addParts(parts []runPart) (err error) {
+	for index := len(parts) - 1; index >= 0 && !k.isFull; index-- {
+		part := parts[index]
+		if part.compressed != nil {
+			part.matches, err = k.buildKeyQuery().AppendMatches(nil, new(part.compressed.batch()))
+			if err != nil {
+				return part.compressed.explainDecodingError(err)
 			}
-			matches[i] = nil
+		}
+		for _, match := range slices.Backward(part.matches) {
+			k.add(match)
 		}
 	}
 	return nil
@@ -206,18 +235,26 @@ func (r frameRun) scanFrames(visit frameVisitor) error {
 	return nil
 }
 
-// readMatches returns the run's last query.MaxRecords matches, oldest first.
-func (r frameRun) readMatches(query record.KeyQuery) (found []record.Stored, err error) {
+// readParts returns the run's parts, oldest first. Each has at most query.MaxRecords matches.
+func (r frameRun) readParts(query record.KeyQuery) (parts []runPart, err error) {
 	lastByte := r.candidates[len(r.candidates)-1]
 	var recordErr error
 	err = r.scanFrames(func(start Position, f frame) bool {
 		if _, isCandidate := slices.BinarySearch(r.candidates, start.Byte); !isCandidate {
 			return start.Byte < lastByte
 		}
-		found, recordErr = query.AppendMatches(found, new(f.batch()))
+		if f.kind() == kindCompressedRecords {
+			parts = append(parts, runPart{compressed: bytes.Clone(f)})
+			return start.Byte < lastByte
+		}
+		if len(parts) == 0 || parts[len(parts)-1].compressed != nil {
+			parts = append(parts, runPart{})
+		}
+		part := &parts[len(parts)-1]
+		part.matches, recordErr = query.AppendMatches(part.matches, new(f.batch()))
 		recordErr = f.explainDecodingError(recordErr)
-		found = found[max(len(found)-query.MaxRecords, 0):]
+		part.matches = part.matches[max(len(part.matches)-query.MaxRecords, 0):]
 		return recordErr == nil && start.Byte < lastByte
 	})
-	return found, errors.Join(recordErr, err)
+	return parts, errors.Join(recordErr, err)
 }
