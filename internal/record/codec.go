@@ -29,8 +29,12 @@ const (
 // minOutputBytes is the first size of a Decompressor's buffer.
 const minOutputBytes = 256 << 10
 
+// maxZstdWindowBytes is the limit of libzstd's streaming decoder, which Java's Kafka consumer uses.
+const maxZstdWindowBytes = 128 << 20
+
 // zstdDecoder is safe for concurrent use. Its options are valid.
-var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0))
+var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderConcurrency(0),
+	zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 
 // Decompressor holds the memory for one decompression at a time. The zero value is ready.
 type Decompressor struct {

@@ -155,7 +155,7 @@ func (b *Batch) parseCompressed(options Options, workspace *Workspace) (err erro
 	}
 	b.stored.ExpandedBytes = len(b.records)
 	workspace.summarizer.Complete(&b.stored)
-	if isServable && b.stored.EncodedSize() < b.encodedSize {
+	if isServable && b.stored.EncodedSize() < b.encodedSize && isPortable(b.stored.Codec, b.stored.Data, len(b.records)) {
 		b.header.IsCompressed = true
 		b.encodedSize = b.stored.EncodedSize()
 		b.records = nil
