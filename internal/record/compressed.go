@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"sync"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/zeebo/xxh3"
@@ -19,9 +18,6 @@ const (
 	producerTimesFlag     = 1
 	implicitFlag          = 2
 )
-
-// decompressors relies on the callers to bound the number in use.
-var decompressors = sync.Pool{New: func() any { return new(Decompressor) }}
 
 // Compressed is a producer's compressed records, together with what replicas need to deduplicate and index them without
 // decompression. It needs ids.ClusterVersion4.
@@ -91,7 +87,7 @@ func (c *Compressed) KeyHashes() iter.Seq[uint32] {
 
 // visitRecords calls visit for each record until it returns false. A record is valid only during that call.
 func (c *Compressed) visitRecords(visit func(*Record) bool) error {
-	decompressor := decompressors.Get().(*Decompressor)
+	decompressor := decompressors.Get()
 	defer decompressors.Put(decompressor)
 	expanded, err := decompressor.decompressWithin(c.Codec, c.Data, c.ExpandedBytes)
 	if err != nil {

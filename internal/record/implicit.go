@@ -15,7 +15,7 @@ func ComputeMaxCompressedSize(dataBytes, recordCount int) int {
 // ParseImplicit validates the data of a Compressed with IsImplicit, which expands to at most MaxExpansion times maxBytes. It also
 // returns the BatchSize of the records. The result aliases data.
 func ParseImplicit(data []byte, recordCount uint32, maxBytes int) (parsed Compressed, uncompressedBytes int, err error) {
-	decompressor := decompressors.Get().(*Decompressor)
+	decompressor := decompressors.Get()
 	defer decompressors.Put(decompressor)
 	expanded, err := decompressor.Decompress(CodecZstd, data, MaxExpansion*maxBytes)
 	if err != nil {

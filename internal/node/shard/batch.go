@@ -30,12 +30,20 @@ func (set *Set) encodeBatch(request *Append) ([]byte, error) {
 	return request.Batch.AppendRecords(data), nil
 }
 
+// countDecompressionSlots returns how many appends of the highest expansion fit into a sixteenth of the memory limit.
+func countDecompressionSlots(config *Config) int {
+	const memoryDivisor = 16
+	return int(max(config.MemoryLimit/memoryDivisor/int64(max(record.MaxExpansion*config.MaxAppendBytes, 1)), 1))
+}
+
 // encodeCompressed validates request.CompressedRecords. It follows the admission, so a refusal decompresses nothing.
 func (set *Set) encodeCompressed(request *Append) ([]byte, error) {
 	if len(request.Records) > 0 {
 		return nil, newInvalidError("an append has both records and compressed_records")
 	}
+	set.decompressionSlots <- struct{}{}
 	compressed, uncompressedBytes, err := record.ParseImplicit(request.CompressedRecords, request.CompressedRecordCount, set.config.MaxAppendBytes)
+	<-set.decompressionSlots
 	if err != nil {
 		return nil, newInvalidError("compressed_records: %v", err)
 	}

@@ -37,6 +37,8 @@ type Set struct {
 	hasDurableWrites    atomic.Bool
 	loadSlots           *semaphore.Weighted
 	deferrableLoadCount atomic.Int32
+	// decompressionSlots bounds the compressed appends that are being validated.
+	decompressionSlots chan struct{}
 	// clockOffset is a time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
 }
@@ -45,6 +47,7 @@ type Set struct {
 func NewSet(config Config) *Set {
 	loadCount := budget.WALLoads.ComputeBytes(config.MemoryLimit) / loadBytes
 	set := &Set{config: config, loadSlots: semaphore.NewWeighted(min(max(loadCount, 1), maxConcurrentLoads))}
+	set.decompressionSlots = make(chan struct{}, countDecompressionSlots(&config))
 	// Half of the cores remain for the goroutines that feed the shards and drain them.
 	shardCount := min(max(config.ThreadCount/coresPerShard, 1), maxShards)
 	set.loop = newEventLoop(set)
