@@ -26,7 +26,7 @@ One small message thus costs as much as 32 KiB. The bytes alone limit a group to
 
 ## Before and after
 
-[docs/performance.md](../docs/performance.md#cost-of-an-append) has the counts per append beside their limits. "Before" is 20ede93.
+[earlier-figures.md](earlier-figures.md#cost-of-an-append-with-the-first-cycles) has the counts per append beside their limits. "Before" is 20ede93.
 "After" is de77e6e or e2c2e9a, which also have the client's aligned batches and framing ([load-batching.md](load-batching.md)).
 The builds alternated, each on a new cluster, and the first and last 8 s are left out.
 

@@ -296,3 +296,30 @@ Apache Kafka 4.1 ran on the same machines with 10 franz-go producers, `acks=all`
 ## 3,000 publishers at 28a9996
 
 Before [entry nodes](entry-nodes.md), six two-core machines with 200 logs took 4,000 appends/s from 3,000 publishers for 15 s, in one run. One append missed, the p50 was 6 ms and the p99 88 ms.
+
+## Cost of an append with the first cycles
+
+One group of six such machines, with 200 logs and 10 publishers, at commits de77e6e and e2c2e9a. The figures are per append, for all its replicas,
+from the median machine of three runs. Those in parentheses are of commit 20ede93, which has neither cycles nor aligned batches.
+
+| Per append | 667/s per machine | Limit without batching | 10,000/s per machine | Limit |
+|---|---|---|---|---|
+| Packets that servers send | 4.1 (3.8) | 3.4 | 0.36 (0.45) | 0.29 |
+| Wake-ups of weir's threads | 15 (15) | 5.6 | 0.47 (0.64) | 0.32 |
+| System calls | 32 (33) | 15 | 1.7 (1.9) | 0.94 |
+| Group commits | 1.7 (1.6) | 2.2 | 0.030 (0.059) | 0.033 |
+| CPU time of weir, µs | 700 (730) | | 56 (70) | |
+| CPU time of the machine, µs | 1,700 (1,720) | 2,100 | 130 (169) | 46 |
+
+The first limit counts a reply, and a quorum's messages and fsyncs, so appends that share them can cost less. The second counts one
+fsync and one frame per peer every 3 ms, and one reply per publisher every 8 ms. Both allow a wake-up for each message and fsync, three system
+calls for a message and two for an fsync. The limits of CPU time come from a program that only sends and syncs: such messages in the
+first, and the same bytes in the second. `weir bench --logs 200 --rate 6000` in ten processes gives the higher load.
+
+## Whole snapshots
+
+Before tails, on one machine. Rows marked * kept their data on tmpfs.
+
+| Scenario | Missed | Latency | Recovery |
+|---|---|---|---|
+| `s2`*, c2d8678: 8.4 GB (`-duration 200s`) | 0 | p99 5.0 ms | 158 s, or 1.10 × S/(R − W); no excess bytes |
