@@ -114,3 +114,4 @@ No acknowledged record, key or cursor was lost, and no read skipped one. The fin
 
 The scenario `s2` has become weaker at its small size. Its bound on the bytes received allows for those missed in interruptions, which were 44% of the log in one run, more than
 a transfer that began again after the kill would repeat. The tests of the fetcher and the engine do fail if a piece is discarded when it is opened again.
+`s2-whole` and `snapshot-outlasts-log` now have the former checks again, on a whole snapshot.

@@ -12,7 +12,6 @@ func init() {
 	Register("s2", "a replica catches up on 20 GB through 100 MB/s, with three interruptions", runInterruptedCatchUp)
 	Register("s2-lag", "s2 with R <= W, where the replica lags (the default policy)", func(r *Run) { runDivergingCatchUp(r, false) })
 	Register("s2-throttle", "s2 with R <= W and --throttle-writers", func(r *Run) { runDivergingCatchUp(r, true) })
-	Register("snapshot-outlasts-log", "one transfer spans several WAL truncations", runSnapshotOutlastsLog)
 	Register("snapshot-starves-leader", "the leader has a slow disk and is the only source of a snapshot",
 		runSnapshotStarvesLeader)
 }
@@ -116,6 +115,16 @@ func (u *catchUp) fetchLagBytes(r *Run) int64 {
 // record twice, and at the small size the padding of its WAL takes most of the rest, so that size adds the load once more.
 func getDiskLimit(r *Run) int { return r.getMainRate() * Select(r, 3500, 2500) }
 
+// changeLeader transfers the leadership between A and B.
+func (u *catchUp) changeLeader(r *Run) {
+	nextLeader := u.b
+	if r.FindLeader(u.log) == u.b {
+		nextLeader = u.a
+	}
+	r.TransferLeader(u.log, nextLeader)
+	r.Note("leader changed", "%s", nextLeader.Name)
+}
+
 func runInterruptedCatchUp(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second))
 	diskBytes := getDiskLimit(r)
@@ -148,12 +157,7 @@ func runInterruptedCatchUp(r *Run) {
 	})
 
 	sleepUntil(70)
-	nextLeader := u.b
-	if r.FindLeader(u.log) == u.b {
-		nextLeader = u.a
-	}
-	r.TransferLeader(u.log, nextLeader)
-	r.Note("leader changed", "%s", nextLeader.Name)
+	u.changeLeader(r)
 
 	u.waitForHistory(r)
 	elapsed := r.Now() - startTime
@@ -208,20 +212,6 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 		r.Note("the lag grows", "%s", lagChange)
 		r.ExpectNoMiss(u.load, Window{})
 	}
-}
-
-func runSnapshotOutlastsLog(r *Run) {
-	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
-	u.startReceiver(r, getDiskLimit(r))
-	u.waitForTail(r)
-	u.waitForHistory(r)
-	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
-	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-u.initialBytes) / float64(r.getBacklogLimit())
-	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits",
-		limitCount)
-	r.StopLoads()
-	r.ExpectNoMiss(u.load, Window{})
-	r.ClearFaults(u.c)
 }
 
 func runSnapshotStarvesLeader(r *Run) {

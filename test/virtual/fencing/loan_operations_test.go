@@ -78,8 +78,11 @@ func (f spareFixture) startLoan() (lender *virtual.Node) {
 
 func TestSettingsAreConfirmedDuringALoan(t *testing.T) {
 	t.Parallel()
-	runSpareFixture(t, 4, func(t *testing.T, f spareFixture) {
+	runSpareFixture(t, 6, func(t *testing.T, f spareFixture) {
 		f.startLoan()
+		// The two absent replicas are a majority of the home voters, but not of the present ones.
+		f.replicas[1].Kill()
+		time.Sleep(5 * time.Second)
 		request := &weirv1.UpdateLogRequest{Name: lentLog, RetentionBytes: new(uint64(1 << 30))}
 		_, err := f.replicas[0].Admin.UpdateLog(t.Context(), request)
 		require.NoError(t, err)
