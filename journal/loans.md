@@ -115,3 +115,5 @@ No acknowledged record, key or cursor was lost, and no read skipped one. The fin
 The scenario `s2` has become weaker at its small size. Its bound on the bytes received allows for those missed in interruptions, which were 44% of the log in one run, more than
 a transfer that began again after the kill would repeat. The tests of the fetcher and the engine do fail if a piece is discarded when it is opened again.
 `s2-whole` and `snapshot-outlasts-log` now have the former checks again, on a whole snapshot.
+With a tail, one run of `s2` at 40,000 appends/s and 0.6 GB, on four shared cores, had its spare after 0.3 s and missed no append. But its history took 92 s, which is 2.6 times
+S/(R − 2W), and the reported lag had not fallen after 3 s. That was not profiled.
