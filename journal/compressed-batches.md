@@ -45,6 +45,24 @@ At 100 B it costs 2.0 s/GB, and the difference is the conversion of records.
 
 **Wrong guess:** that measuring each record twice mattered at 100 B. Without the second measurement it was 1.88 and 2.01 s/GB against 1.99 and 2.00, so that was dropped.
 
+## Against Kafka
+
+Commit 0d0bdc34 and Kafka 4.1 without a flush, three alternating runs on an otherwise idle machine of 32 cores. Three brokers with four cores each share one disk, uploads are off, and
+Kafka's performance tools are the clients. Every case read back its record count. Steal was up to 27% in the first pair of runs, and below 2% in the others. Kafka's warm-up was only two cases,
+which raises its CPU time: a longer one gave 0.6 to 0.9 s per GB fetched.
+
+| Case | | MB/s written | CPU s/GB written | Stored bytes | MB/s fetched | CPU s/GB fetched |
+|---|---|---|---|---|---|---|
+| 1 KiB, 1 partition | weir | 396, 378, 230 | 9.6, 8.5, 9.6 | 1,031 | 985, 1,195, 1,129 | 1.63, 2.15, 1.15 |
+| | Kafka | 387, 531, 477 | 10.5, 8.5, 9.5 | 1,034 | 1,556, 3,045, 3,089 | 1.61, 1.06, 1.32 |
+| JSON with lz4, 16 | weir | 1,053, 1,294, 1,265 | 4.1, 4.0, 4.3 | 182 | 2,414, 2,715, 2,660 | 0.75, 0.66, 0.69 |
+| | Kafka | 916, 1,662, 1,483 | 9.2, 6.5, 7.4 | 182 | 2,945, 3,345, 2,811 | 1.19, 1.00, 1.10 |
+| JSON with zstd, 16 | weir | 899, 896, 931 | 4.7, 4.3, 4.2 | 104 | 2,526, 3,150, 2,821 | 0.45, 0.36, 0.41 |
+| | Kafka | 689, 976, 1,014 | 11.8, 10.4, 10.0 | 104 | 2,634, 2,948, 3,253 | 0.77, 0.67, 0.34 |
+
+Beside a catch-up read of 2 GB, writers of 51 MB/s had a p99 of 10.3, **56.8** and 9.5 ms, against Kafka's 36.8, 14.7 and 17.8. The target of 15 ms was missed once, for a cause that is not known.
+That read ran at 686, 384 and 761 MB/s from the disk, and Kafka's at 985 to 1,293 from the page cache.
+
 ## Not built
 
 - **Reading ahead.** A connection would read its next response while the client handles the last, under the response budget and with a timeout for consumers that leave.
