@@ -96,7 +96,7 @@ smallest configuration since the log was last settled, from the start of a loan 
 Six and seven real processes ran with segments of 64 KiB and `--lend-after 2s`, with and without an object store. Clients recorded each acknowledged append, and
 checked reads, seeks by time, lookups, repeated keys, cursors and Kafka fetches against that record. The checker reported the prefix that a forced recovery had dropped, so it can fail.
 
-- **Twelve random runs** of 130 s overlapped kills, freezes, power losses, slow and full disks, damage, erased and restored directories, lost WALs, moves, resizes and transfers of leadership.
+- **Fifteen random runs** of 130 s overlapped kills, freezes, power losses, slow and full disks, damage, erased and restored directories, lost WALs, moves, resizes and transfers of leadership.
   Some destroyed a disk whenever the status claimed a spare and two copies.
 - **During a loan**: decommissioning of the absent node, of a voter and of the lender; a shrink to one replica; a lower retention; an erased and a restored voter; a lender with a full disk,
   without its WAL, or without the file of its missing range; damage on both sources; forced recoveries and deletions; an upgrade from v0.3.0 before it.
