@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -200,15 +201,24 @@ func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSeg
 			continue
 		}
 		segment := sealedSegment{storeFile: file, nodeName: node.Name, endByte: files[index+1].startByte}
-		segment.frames, err = vfs.ReadFile(node.Disk.Files(), file.path)
+		// Padding, or the former content of a reused file, may follow the frames, and may be unreadable.
+		segment.frames, err = readPrefix(node.Disk.Files(), file.path, segment.endByte-segment.startByte)
 		if err != nil {
 			return nil, err
 		}
-		// Padding, or the former content of a reused file, may follow the frames.
-		segment.frames = segment.frames[:min(uint64(len(segment.frames)), segment.endByte-segment.startByte)]
 		segments = append(segments, segment)
 	}
 	return segments, nil
+}
+
+// readPrefix returns the first sizeBytes of a file, or all of a shorter one.
+func readPrefix(fileSystem vfs.FS, path string, sizeBytes uint64) ([]byte, error) {
+	file, err := fileSystem.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	return io.ReadAll(io.NewSectionReader(file, 0, int64(sizeBytes)))
 }
 
 // checkSealedSegments requires that sealed segments which overlap have the same bounds, salt and content on all replicas.
