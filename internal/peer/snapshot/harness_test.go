@@ -55,7 +55,7 @@ type testNode struct {
 	suspected atomic.Uint32 // one node ID
 	closeNode func()
 
-	applied    map[ids.LogID]chan struct{}
+	applied    map[ids.LogID]chan uint64
 	indexMutex sync.Mutex
 	installed  map[ids.LogID]uint64
 }
@@ -84,7 +84,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		setup.fileSystem = vfs.NewMemFS()
 	}
 	logger := slog.New(slog.DiscardHandler)
-	n := &testNode{id: id, applied: make(map[ids.LogID]chan struct{}), installed: make(map[ids.LogID]uint64)}
+	n := &testNode{id: id, applied: make(map[ids.LogID]chan uint64), installed: make(map[ids.LogID]uint64)}
 	var err error
 	n.wal, _, err = wal.Open(wal.Options{
 		FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "wal"), MinSegmentBytes: 256 << 10,
@@ -98,7 +98,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 	logCount := max(setup.logCount, 1)
 	opened := make(chan error, logCount)
 	for log := range ids.LogID(logCount) {
-		n.applied[testLog+log] = make(chan struct{}, 1)
+		n.applied[testLog+log] = make(chan uint64, 1)
 		n.engine.Open(testLog+log, ids.NewReplicaID(id, 1), checkpoint.Checkpoint{}, n, func(_ []sequencer.Key, err error) { opened <- err })
 	}
 	for range logCount {
@@ -158,7 +158,7 @@ func (n *testNode) HandleMessages(ids.NodeID, transport.Lane, []raft.Message) {}
 func (n *testNode) HandleLinkReset(ids.NodeID)                                {}
 func (n *testNode) HandleDataLoss(error)                                      {}
 func (n *testNode) OnCheckpoint(ids.LogID, uint64)                            {}
-func (n *testNode) OnApplied(log ids.LogID, _ uint64)                         { n.applied[log] <- struct{}{} }
+func (n *testNode) OnApplied(log ids.LogID, index uint64)                     { n.applied[log] <- index }
 
 func (n *testNode) OnHistoryComplete(ids.LogID) {}
 
@@ -270,7 +270,10 @@ func (w *logWriter) applyPayloads(payloads [][]byte, nodes ...*testNode) {
 		n.engine.Submit(w.log, task)
 	}
 	for _, n := range nodes {
-		<-n.applied[w.log]
+		// The engine applies a large task in slices.
+		for appliedIndex := uint64(0); appliedIndex < w.index; {
+			appliedIndex = <-n.applied[w.log]
+		}
 	}
 }
 
