@@ -96,7 +96,10 @@ func (f *Forwarder) findReachableLeader(state *catalog.State, log *catalog.Log) 
 
 func (f *Forwarder) reachesAllReplicas(log *catalog.Log) bool {
 	for replica := range log.Replicas() {
-		if replica.Node() != f.config.Cluster.NodeID() && f.getReadyLink(replica.Node()) == nil {
+		if replica.Node() == f.config.Cluster.NodeID() {
+			continue
+		}
+		if target := f.getReadyLink(replica.Node()); target == nil || target.hasMissedPoll {
 			return false
 		}
 	}
@@ -199,6 +202,7 @@ func (f *Forwarder) pollNode(target *link, logs []string) {
 	f.mutex.Lock()
 	defer f.unlock()
 	target.isPolling = false
+	target.hasMissedPoll = ctx.Err() != nil
 	for _, route := range response.GetRoutes() {
 		if member != nil && route.LeaderAddress == member.Address {
 			f.setLeader(ids.LogID(route.LogId), target.node)

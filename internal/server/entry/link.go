@@ -56,6 +56,8 @@ type link struct {
 	isReady, isPolling, needsProbe bool
 	batchPeriod, appendTime        time.Duration
 	silentTickCount                int
+	// hasMissedPoll means that the last poll has timed out. A link without appends stays ready when its path fails.
+	hasMissedPoll bool
 	// isOpenLoop is that of the latest append.
 	isOpenLoop bool
 	// origins has the unanswered appends by request ID. Those from firstUnsentID on are in unsent.
