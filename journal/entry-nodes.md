@@ -119,6 +119,12 @@ frozen, cut off, slowed, out of disk space or without power. The checker compare
 
 Five recreations and three forced recoveries under load stored no copy and no refused append. Floods of large and of small appends raised a node to 809 MiB of its 1 GiB.
 
+## An isolated entry node kept its publishers
+
+An entry node that finds no leader tells its publishers to stay if it reaches all replicas, since no other would find one. It judged that by its links, and a link without
+appends stays ready when its path goes silent. If the tunnels had failed too, nothing replaced the link for a minute. A seeded run failed 19 times in 120 for that. A link now
+counts only while its last poll was answered, and the same run failed 0 times in 120. Three directed whole-cluster tests did not reach the state, so its test is a unit test.
+
 ## Left
 
 - A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, and usually misses in its first second. Closing a client's other connections once one has answered (cec24802) showed no gain: 22, 601 and 1,424 misses, against 591, 1,016 and 421, with up to 3% of steal.

@@ -1,6 +1,7 @@
 package entry
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -90,4 +91,36 @@ func TestElectionOfTheLocalReplicaReleasesAResult(t *testing.T) {
 		require.Equal(t, selfAddress, weirv1.ExtractError((<-n.results).Err).LeaderAddress)
 		require.LessOrEqual(t, time.Since(electionTime), tickInterval)
 	})
+}
+
+// routeService answers GetRoutes without a leader, or not at all.
+type routeService struct {
+	weirv1.LogServiceClient
+
+	isSilent bool
+}
+
+func (s routeService) GetRoutes(ctx context.Context, _ *weirv1.GetRoutesRequest, _ ...grpc.CallOption) (*weirv1.GetRoutesResponse, error) {
+	if s.isSilent {
+		<-ctx.Done()
+	}
+	return &weirv1.GetRoutesResponse{}, ctx.Err()
+}
+
+func TestEntryNodeKeepsItsPublishersOnlyWhileTheReplicasAnswer(t *testing.T) {
+	for isSilent, expectedAddress := range map[bool]string{false: selfAddress, true: ""} {
+		synctest.Test(t, func(t *testing.T) {
+			n, f := startIsolatedNode(t)
+			f.setLeader(testLogID, 0)
+			for _, id := range []ids.NodeID{2, 3} {
+				f.links[id] = &link{forwarder: f, node: id, lifetime: t.Context(), isReady: true, service: routeService{isSilent: isSilent}}
+			}
+			var result node.AppendResult
+			for range 2 {
+				f.Forward(&weirv1.StreamAppend{LogId: uint64(testLogID)}, time.Now(), n)
+				result = <-n.results
+			}
+			require.Equal(t, expectedAddress, weirv1.ExtractError(result.Err).LeaderAddress, "isSilent=%t", isSilent)
+		})
+	}
 }
