@@ -151,6 +151,10 @@ Ordering histories by time alone would have let a slow clock select a replaced o
 Three finds are in [known-issues.md](../docs/known-issues.md): `lost-object`, `damaged-object` and `rolled-back-client`. A collector that checked for gaps between segment objects would only delay the first, since nothing uploads
 a range again. That needs the counter of step 6 below. Reading all frames in the plan would fix the second, but one node would then read the whole backup.
 
+A review found that a log which its leader could not read, because of damage or a missing range, ended a worker's round of segment uploads. Two such logs thus delayed or
+stopped those of all others on the node, and with them their retention. Now only a failure of the store ends a round, and a round tries each log once. The unreadable log's own retention still
+waits (`damage-stops-retention`). Building segment objects from the tail objects, or reading through the fetcher, would end that.
+
 ## What remains
 
 In this order:

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -68,6 +70,14 @@ func captureLog(local *node.Node, log ids.LogID) (*capture, error) {
 	}
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
 	return c, nil
+}
+
+// wrapReadError returns nil if err is nil, or if the replica of log has been deleted and so needs no upload.
+func wrapReadError(log ids.LogID, err error) error {
+	if err == nil || errors.Is(err, engine.ErrUnknownLog) {
+		return nil
+	}
+	return fmt.Errorf("read log_id=%d: %w", log, err)
 }
 
 func createMark(p store.Position) sequencer.UploadMark {

@@ -27,6 +27,8 @@ type logProgress struct {
 	// segmentTime is the earliest time of the next segment upload. isUploadingSegment excludes a concurrent one.
 	segmentTime        time.Time
 	isUploadingSegment bool
+	// readErr is why the last segment upload could not read the replica, or nil.
+	readErr error
 }
 
 // hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log.
@@ -115,10 +117,23 @@ func (t *progressTable) startSegment(now time.Time) (selected ids.LogID) {
 }
 
 // finishSegment keeps a log whose uploads fail from excluding the others.
-func (t *progressTable) finishSegment(log ids.LogID, now time.Time) {
+func (t *progressTable) finishSegment(log ids.LogID, now time.Time, readErr error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if progress := t.logs[log]; progress != nil {
 		progress.isUploadingSegment, progress.segmentTime = false, now.Add(tailInterval/2)
+		progress.readErr = readErr
 	}
+}
+
+// findReadError returns the readErr of any log that has one, or nil.
+func (t *progressTable) findReadError() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, progress := range t.logs {
+		if progress.readErr != nil {
+			return progress.readErr
+		}
+	}
+	return nil
 }

@@ -3,15 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/engine"
 )
 
 // tailRound uploads what the led logs have applied since the last round, usually as one object.
@@ -93,10 +90,7 @@ func (r *tailRound) settleLog(c *capture, uploads sequencer.Uploads) {
 }
 
 func (r *tailRound) recordLogError(log ids.LogID, err error) {
-	// A replica that has been deleted meanwhile needs no upload.
-	if err != nil && r.logErr == nil && !errors.Is(err, engine.ErrUnknownLog) {
-		r.logErr = fmt.Errorf("read log_id=%d: %w", log, err)
-	}
+	r.logErr = cmp.Or(r.logErr, wrapReadError(log, err))
 }
 
 func (r *tailRound) putObject(ctx context.Context) error {
