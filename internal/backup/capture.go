@@ -157,7 +157,7 @@ const exportMarginBytes = 16 << 10
 
 // recordUpload adds the marks of an acknowledged upload of c to the log's progress, and proposes their entry.
 func (s *Service) recordUpload(local *node.Node, c *capture, marks sequencer.Uploads) {
-	progress := s.progress.update(c.log, c.history, func(p *logProgress) {
+	progress := s.progress.updateProgress(c.log, c.history, func(p *logProgress) {
 		p.uploads, p.settledIndex = p.uploads.Merge(marks, time.Now().UnixNano()), 0
 	})
 	// A node that has lost the leadership proposes nothing, and the next leader repeats the upload.

@@ -52,8 +52,8 @@ type progressTable struct {
 	logs  map[ids.LogID]*logProgress
 }
 
-// get returns a copy of the progress of log, or the zero value.
-func (t *progressTable) get(log ids.LogID) logProgress {
+// getProgress returns a copy of the progress of log, or the zero value.
+func (t *progressTable) getProgress(log ids.LogID) logProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if progress := t.logs[log]; progress != nil {
@@ -62,8 +62,8 @@ func (t *progressTable) get(log ids.LogID) logProgress {
 	return logProgress{}
 }
 
-// update calls change unless log has left the table or history, and returns the result.
-func (t *progressTable) update(log ids.LogID, history bucket.History, change func(*logProgress)) logProgress {
+// updateProgress calls change unless log has left the table or history, and returns the result.
+func (t *progressTable) updateProgress(log ids.LogID, history bucket.History, change func(*logProgress)) logProgress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	progress := t.logs[log]

@@ -86,7 +86,7 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	led := s.listLedLogs(local)
 	status.LedLogCount = uint32(len(led))
 	for log, state := range led {
-		if offset := max(state.uploadedOffset, s.progress.get(log).uploads.GetEnd().Offset); offset < state.nextOffset {
+		if offset := max(state.uploadedOffset, s.progress.getProgress(log).uploads.GetEnd().Offset); offset < state.nextOffset {
 			status.PendingLogCount++
 			age := time.Since(s.pendingTimes.findTime(local, log, offset))
 			status.OldestPendingSeconds = max(status.OldestPendingSeconds, age.Seconds())

@@ -37,7 +37,7 @@ func (s *Service) uploadTails(ctx context.Context, target *bucket.Bucket) error 
 	s.progress.keepOnly(led)
 	round := &tailRound{Service: s, frameCopier: s.newFrameCopier(local), target: target}
 	for _, log := range slices.Sorted(maps.Keys(led)) {
-		if s.progress.get(log).settledIndex == led[log].appliedIndex {
+		if s.progress.getProgress(log).settledIndex == led[log].appliedIndex {
 			continue
 		}
 		if err := round.addLog(ctx, log); err != nil {
@@ -82,7 +82,7 @@ func (r *tailRound) settleLog(c *capture, uploads sequencer.Uploads) {
 		r.local.RecordUploads(c.log, c.history.Nonce, uploads)
 		return
 	}
-	r.progress.update(c.log, c.history, func(p *logProgress) {
+	r.progress.updateProgress(c.log, c.history, func(p *logProgress) {
 		if p.uploads.Segment == uploads.Segment {
 			p.settledIndex = c.mark.Index
 		}

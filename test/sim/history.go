@@ -144,19 +144,19 @@ func (h *host) checkSuspicion() {
 	}
 }
 
-// lendReplica crashes victim, replaces one of its voters, and later gives that voter its position back.
-func lendReplica(s *simulation, victim *node) {
-	if len(victim.members) == 0 {
+// lendReplica crashes target, replaces one of its voters, and later gives that voter its position back.
+func lendReplica(s *simulation, target *node) {
+	if len(target.members) == 0 {
 		return
 	}
-	absent := choose(s, victim.members...)
+	absent := choose(s, target.members...)
 	log := absent.log
 	position := slices.Index(log.target, absent.id)
 	if position < 0 || !s.addTargetVoter(log) {
 		return
 	}
 	s.record("loan", absent.id)
-	crashNode(s, victim)
+	crashNode(s, target)
 	lent := log.target[len(log.target)-1]
 	log.target = slices.Delete(log.target, position, position+1)
 	log.loanCount++

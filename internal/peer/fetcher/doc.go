@@ -1,6 +1,6 @@
-// Package fetcher gets the history of a log from whoever has it: voters, learners, listed holders, and then other sources such
-// as the object store. A source may itself lack ranges or have damage, so each request goes to one source after another, the
-// cheapest first, and continues where the previous one stopped. Package transfer carries the requests.
+// Package fetcher gets the history of a log from whoever has it: voters, learners and listed holders. A source may itself lack
+// ranges or have damage, so each request goes to one source after another, the cheapest first, and continues where the
+// previous one stopped. Package transfer carries the requests.
 //
 //   - Missing ranges are filled in the background, those with the fewest copies first (filler.go).
 //   - A query that the local store cannot answer is answered by a source, and copies no frames (query.go).

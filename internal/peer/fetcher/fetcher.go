@@ -79,6 +79,7 @@ type Config struct {
 	// GetMoveRateLimit is that of snapshot.Config.
 	GetMoveRateLimit func() float64
 	// ListOtherSources, if not nil, returns the sources that are tried after the nodes. It must not block.
+	// No node sets it yet; it is for the object store (journal/backup.md).
 	ListOtherSources func(log ids.LogID) []Source
 	// OpenFile, if not nil, serves FetchFiles.
 	OpenFile func(log ids.LogID, name []byte) (io.ReadCloser, error)

@@ -182,7 +182,7 @@ func (s *filler) startTurns(ctx context.Context) {
 	pieceCount := max(maxParallelPieces/max(len(waiting)+len(s.running), 1), 1)
 	for len(waiting) > 0 {
 		job := slices.MinFunc(waiting, compareJobs)
-		if !s.hasRoom(job) {
+		if !s.canStartTurn(job) {
 			return
 		}
 		waiting = slices.DeleteFunc(waiting, func(other *fillJob) bool { return other == job })
@@ -195,8 +195,8 @@ func (s *filler) startTurns(ctx context.Context) {
 	}
 }
 
-// hasRoom ignores the turns of logs with more copies than job, which end after their current pieces.
-func (s *filler) hasRoom(job *fillJob) bool {
+// canStartTurn ignores the turns of logs with more copies than job, which end after their current pieces.
+func (s *filler) canStartTurn(job *fillJob) bool {
 	limit, turnCount := maxFillTurns, 0
 	for _, other := range s.running {
 		if other.rank <= job.rank {
