@@ -20,8 +20,9 @@ import (
 // ledLog is the state of a user log on its leader. It is never the zero value.
 type ledLog struct {
 	term, appliedIndex uint64
-	// nextOffset and uploadedOffset are committed.
+	// nextOffset, uploadedOffset and retention are committed. On a full disk, apply may never reach their entries.
 	nextOffset, uploadedOffset uint64
+	retention                  sequencer.Retention
 }
 
 func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
@@ -34,7 +35,7 @@ func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
 	led := make(map[ids.LogID]ledLog, len(logs))
 	if len(logs) > 0 {
 		local.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
-			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset}
+			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset, status.Settings.Retention}
 		})
 	}
 	return led
@@ -50,7 +51,6 @@ type capture struct {
 	mark        sequencer.UploadMark
 	committed   sequencer.Uploads
 	firstOffset uint64
-	retention   sequencer.Retention
 }
 
 // captureLog returns nil until the log's present history has begun. Before that entry, the state may be a part of two streams.
@@ -66,7 +66,7 @@ func captureLog(local *node.Node, log ids.LogID) (*capture, error) {
 	c := &capture{
 		log: log, history: bucket.History{Generation: uint32(state.Term >> 32), Nonce: state.Sequencer.HistoryNonce()},
 		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
-		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), retention: state.Sequencer.Settings().Retention,
+		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(),
 	}
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
 	return c, nil

@@ -19,8 +19,9 @@ type logProgress struct {
 	history bucket.History
 	// uploads has the committed marks, and those of this node's acknowledged uploads.
 	uploads sequencer.Uploads
-	// endByte and retention are those of the last capture.
-	endByte   uint64
+	// endByte is that of the last capture.
+	endByte uint64
+	// retention is ledLog.retention in the last round of tail objects.
 	retention sequencer.Retention
 	// settledIndex is an applied index at which the log needs no tail object and no entry, or 0.
 	settledIndex uint64
@@ -84,7 +85,7 @@ func (t *progressTable) addCapture(c *capture) logProgress {
 		t.logs[c.log] = progress
 	}
 	progress.uploads = progress.uploads.Merge(c.committed, c.time.UnixNano())
-	progress.endByte, progress.retention = max(progress.endByte, c.mark.Byte), c.retention
+	progress.endByte = max(progress.endByte, c.mark.Byte)
 	return *progress
 }
 
@@ -93,6 +94,15 @@ func (t *progressTable) keepOnly(led map[ids.LogID]ledLog) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.logs, func(log ids.LogID, _ *logProgress) bool { return led[log] == ledLog{} })
+}
+
+// setRetentions copies the retention of each log from led.
+func (t *progressTable) setRetentions(led map[ids.LogID]ledLog) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for log, progress := range t.logs {
+		progress.retention = led[log].retention
+	}
 }
 
 // startSegment returns a log that needs a segment upload, or 0. A log with a backlog goes first, because no tail object has its

@@ -35,6 +35,8 @@ func (s *Service) uploadTails(ctx context.Context, target *bucket.Bucket) error 
 	defer s.requestSegments()
 	led := s.listLedLogs(local)
 	s.progress.keepOnly(led)
+	// The round adds the logs that are new to the table.
+	defer s.progress.setRetentions(led)
 	round := &tailRound{Service: s, frameCopier: s.newFrameCopier(local), target: target}
 	for _, log := range slices.Sorted(maps.Keys(led)) {
 		if s.progress.getProgress(log).settledIndex == led[log].appliedIndex {

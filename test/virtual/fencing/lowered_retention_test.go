@@ -88,21 +88,25 @@ func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
 	})
 }
 
+func (f fixture) fillDisksWithUnappliedRecords(t *testing.T) {
+	f.appendLargeValue(t)
+	limitApply := func(bytesPerSecond uint64) {
+		for _, node := range f.Nodes {
+			f.setFaults(node, &weirv1.Faults{ApplyBytesPerSecond: &bytesPerSecond})
+		}
+	}
+	limitApply(largeValueBytes / 2)
+	for range 5 {
+		f.appendWithoutKey(strings.Repeat("y", largeValueBytes))
+	}
+	f.setDisksFull(true)
+	limitApply(0)
+}
+
 func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
-		f.appendLargeValue(t)
-		limitApply := func(bytesPerSecond uint64) {
-			for _, node := range f.Nodes {
-				f.setFaults(node, &weirv1.Faults{ApplyBytesPerSecond: &bytesPerSecond})
-			}
-		}
-		limitApply(largeValueBytes / 2)
-		for range 5 {
-			f.appendWithoutKey(strings.Repeat("y", largeValueBytes))
-		}
-		f.setDisksFull(true)
-		limitApply(0)
+		f.fillDisksWithUnappliedRecords(t)
 		require.NoError(t, f.trySetRetention(time.Second))
 		time.Sleep(checkpointTime)
 		require.False(t, f.hasLargeSegment())
@@ -110,6 +114,20 @@ func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
 		f.setDisksFull(false)
 		f.appendValues(f.Nodes[0], testLog, "later")
 		f.requireValues(testLog, "later")
+	})
+}
+
+// The trim waits for a segment object, which the leader must upload although it cannot apply the new retention.
+func TestLoweredRetentionFreesAFullDiskThatWaitsForUploads(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{Configure: enableFaults, HasBackup: true}, func(t *testing.T, f fixture) {
+		f.fillDisksWithUnappliedRecords(t)
+		// The confirmation needs the freed space, and may time out before the next round of uploads.
+		if err := f.trySetRetention(time.Second); err != nil {
+			require.ErrorContains(t, err, "the change is recorded")
+		}
+		time.Sleep(time.Minute)
+		require.False(t, f.hasLargeSegment())
 	})
 }
 
