@@ -155,6 +155,9 @@ A review found that a log which its leader could not read, because of damage or 
 stopped those of all others on the node, and with them their retention. Now only a failure of the store ends a round, and a round tries each log once. The unreadable log's own retention still
 waits (`damage-stops-retention`). Building segment objects from the tail objects, or reading through the fetcher, would end that.
 
+The review also found two faults on a full disk, where apply stalls. The leader took the retention from its applied state, so a lowered one caused no segment object, and thus no trim, for up to
+three hours. It now uses the committed retention. And it proposed the same marks every 5 s until they were applied; the replica now compares them with the committed ones.
+
 ## What remains
 
 In this order:

@@ -4,9 +4,11 @@ import "github.com/saltmarsh/weir/internal/core/sequencer"
 
 // RecordUploads proposes the entry that records uploads for the history historyNonce. It needs no credit, because the trim
 // that waits for it may be what frees the disk. It does nothing on a follower, or while another control entry is pending,
-// so the caller repeats it until the log has the marks.
+// so the caller repeats it until the log has the marks. Marks that are committed already cost no entry.
 func (r *Replica) RecordUploads(historyNonce uint64, uploads sequencer.Uploads) {
-	if r.isLeader() && r.state.HasHistory(r.core.Term()) && !r.HasPendingMaintenance() {
+	committed := r.state.Uploads()
+	hasLaterMark := uploads.Tail.IsAfter(committed.Tail) || uploads.Segment.IsAfter(committed.Segment)
+	if hasLaterMark && r.isLeader() && r.state.HasHistory(r.core.Term()) && !r.HasPendingMaintenance() {
 		r.proposeControl(r.host.Now(), sequencer.EncodeUploads(historyNonce, uploads))
 	}
 }
