@@ -34,13 +34,13 @@ type silentHosts struct {
 	probeDone chan struct{}
 }
 
-func (h *silentHosts) list() []ids.NodeID {
+func (h *silentHosts) listNodes() []ids.NodeID {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.Sorted(maps.Keys(h.nodes))
 }
 
-func (h *silentHosts) set(node ids.NodeID, isSilent bool) {
+func (h *silentHosts) setSilent(node ids.NodeID, isSilent bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.nodes == nil {
@@ -64,9 +64,9 @@ func (c *Cluster) probeSilentHosts() <-chan struct{} {
 	done := make(chan struct{})
 	h.probeDone = done
 	go func() {
-		_, _ = rpc.CallNodes(context.Background(), h.list(), c.ExtendTimeout(minProbeTimeout), func(ctx context.Context, id ids.NodeID) (bool, error) {
+		_, _ = rpc.CallNodes(context.Background(), h.listNodes(), c.ExtendTimeout(minProbeTimeout), func(ctx context.Context, id ids.NodeID) (bool, error) {
 			if c.Catalog().Node(id) == nil || c.ProbeNodes(ctx, []ids.NodeID{id}, minProbeTimeout)[id] {
-				h.set(id, false)
+				h.setSilent(id, false)
 			}
 			return true, nil
 		})
@@ -99,14 +99,14 @@ func (c *Cluster) StartHostProbe(ctx context.Context, logCount int) *HostProbe {
 	waitCtx, cancel := context.WithTimeout(ctx, minReturnWait+extraTimeout)
 	defer cancel()
 	for range 2 {
-		if len(c.silentHosts.list()) > 0 && waitCtx.Err() == nil {
+		if len(c.silentHosts.listNodes()) > 0 && waitCtx.Err() == nil {
 			select {
 			case <-c.probeSilentHosts():
 			case <-waitCtx.Done():
 			}
 		}
 	}
-	for _, id := range c.silentHosts.list() {
+	for _, id := range c.silentHosts.listNodes() {
 		p.isUnusable[id] = true
 	}
 	return p
@@ -145,7 +145,7 @@ func (p *HostProbe) probeNodes(ctx context.Context, nodes []ids.NodeID) (isUncha
 		isUnchanged = isUnchanged && p.isUnusable[id] == isUnusable
 		p.isProbed[id], p.isUnusable[id], p.Suspecting[id] = true, isUnusable, isSuspecting
 		if ctx.Err() == nil {
-			p.cluster.silentHosts.set(id, isSilent)
+			p.cluster.silentHosts.setSilent(id, isSilent)
 		}
 	}
 	return isUnchanged
