@@ -63,6 +63,14 @@ func (n *Node) verifyKeyFiles(ctx context.Context, log ids.LogID, class iosched.
 	return 0, nil
 }
 
+// RepairKeyFiles is keyfiles.Log.Repair for the replica of log, if there is one.
+func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID) error {
+	if files := n.keyFiles.FindLog(log); files != nil {
+		return files.Repair(ctx)
+	}
+	return nil
+}
+
 // acceptKeyLoss precedes a forced recovery of the local replica of log; see keyfiles.Log.AcceptLoss.
 func (n *Node) acceptKeyLoss(ctx context.Context, log ids.LogID) error {
 	var state replica.KeyFileState

@@ -54,6 +54,10 @@ func (s *session) reportRecords(
 		} else if err != nil {
 			return nil, err
 		}
+		// The recovery logs the keys whose loss it accepts.
+		if err := s.node.RepairKeyFiles(ctx, log); err != nil && !request.AcceptDamage {
+			return nil, err
+		}
 	}
 	offsets, err := s.node.FindStoredOffsets(log)
 	response.NextOffset, response.ReplicaNextOffset = offsets.Store, offsets.Replica

@@ -50,6 +50,9 @@ func (s *session) verifyLastReplicas(ctx context.Context) error {
 		for key := range v.requestedLogs.Range {
 			log := key.(*catalog.Log)
 			err := s.node.RepairRecords(ctx, log.ID)
+			if err == nil {
+				err = s.node.RepairKeyFiles(ctx, log.ID)
+			}
 			if err != nil && ctx.Err() == nil {
 				s.logger.Error("a log keeps its other replicas, because the one that is to remain cannot be verified or repaired",
 					"log", log.Name, "error", err)

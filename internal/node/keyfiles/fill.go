@@ -23,8 +23,21 @@ func (l *Log) findMissingRanges() []keyindex.Range {
 	return l.listMissingRanges(l.set.Load(), l.state)
 }
 
-// fillMissingRanges prefers a peer, whose files are merged already. A first failure may be that of a replay, whose floor is about to rise.
-func (l *Log) fillMissingRanges(ctx context.Context, failureCount int) error {
+// Repair verifies all files of l, and gets the damaged and missing ranges from a peer or the records, also for a replica on loan.
+// It must succeed before l becomes the only copy.
+func (l *Log) Repair(ctx context.Context) error {
+	_, err := l.Verify(ctx, iosched.Snapshot)
+	if !errors.Is(err, keyindex.ErrNotCovered) && !errors.Is(err, keyindex.ErrCorrupt) {
+		return err
+	}
+	if err := l.fillMissingRanges(ctx, true); err != nil {
+		return fmt.Errorf("the replica lacks idempotency keys, whose repeats would be stored again: %w", err)
+	}
+	return nil
+}
+
+// fillMissingRanges prefers a peer, whose files are merged already.
+func (l *Log) fillMissingRanges(ctx context.Context, canRebuild bool) error {
 	l.fillMutex.Lock()
 	defer l.fillMutex.Unlock()
 	if len(l.findMissingRanges()) == 0 {
@@ -32,7 +45,7 @@ func (l *Log) fillMissingRanges(ctx context.Context, failureCount int) error {
 	}
 	defer l.reportChange()
 	err := l.fetchMissingRanges(ctx)
-	if failureCount > 0 {
+	if canRebuild {
 		for _, missing := range l.findMissingRanges() {
 			err = errors.Join(err, l.rebuildRange(ctx, missing, false))
 		}

@@ -119,6 +119,7 @@ func (l *Log) openSet(ctx context.Context, nonce uint64) (*keyindex.Set, error) 
 	}
 	set, err := keyindex.Open(keyindex.Options{
 		FS: m.config.FS, Scheduler: m.config.Scheduler, MemoryBudget: m.filterBudget, Path: m.getPath(l.log, l.id), Log: l.log, Nonce: nonce,
+		CreateParent: m.createRoot,
 	})
 	if err != nil {
 		return nil, err
@@ -138,7 +139,10 @@ func (l *Log) reportChange() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.state.IsDeferred && len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {
-		l.requestJob(&l.fillJob, "fetch", l.manager.fillSlots, l.fillMissingRanges)
+		l.requestJob(&l.fillJob, "fetch", l.manager.fillSlots, func(ctx context.Context, failureCount int) error {
+			// A first failure may be that of a replay, whose floor is about to rise.
+			return l.fillMissingRanges(ctx, failureCount > 0)
+		})
 	}
 }
 

@@ -113,14 +113,17 @@ func (m *Manager) getPath(log ids.LogID, id ids.ReplicaID) string {
 	return filepath.Join(m.config.Path, fmt.Sprintf(directoryFormat, uint64(log), uint64(id)))
 }
 
-// createRoot makes Config.Path durable.
+// createRoot makes Config.Path durable, also after another program has removed it.
 func (m *Manager) createRoot() (err error) {
 	m.rootMutex.Lock()
 	defer m.rootMutex.Unlock()
-	if !m.isRootDurable {
-		err = vfs.CreateDirectory(m.config.FS, m.config.Path)
-		m.isRootDurable = err == nil
+	if _, err := m.config.FS.Stat(m.config.Path); err == nil && m.isRootDurable {
+		return nil
 	}
+	if _, err = m.config.FS.Stat(filepath.Dir(m.config.Path)); err == nil {
+		err = vfs.CreateDirectory(m.config.FS, m.config.Path)
+	}
+	m.isRootDurable = err == nil
 	return err
 }
 

@@ -35,9 +35,11 @@ type Options struct {
 	Scheduler *iosched.Scheduler
 	// MemoryBudget has the bytes for the block indexes and filters of all sets that share it. Nil means no limit.
 	MemoryBudget *semaphore.Weighted
-	// Path is the log's own directory. The first file creates it. Its parent must exist and be durable.
+	// Path is the log's own directory. The first file creates it. Its parent must then exist and be durable.
 	Path string
-	Log  ids.LogID
+	// CreateParent, unless it is nil, ensures that.
+	CreateParent func() error
+	Log          ids.LogID
 	// Nonce is sequencer.State.KeyFileNonce. Files with another in Path are neither used nor removed.
 	Nonce uint64
 
@@ -50,6 +52,8 @@ type Set struct {
 	options    Options
 	lastNumber atomic.Uint64
 	residency  atomic.Int32
+	// isDirectoryDurable is false if the next file must create options.Path first.
+	isDirectoryDurable atomic.Bool
 
 	// mutex guards garbagePaths and the replacement of files. It is never held during I/O.
 	mutex sync.Mutex
@@ -95,6 +99,8 @@ func Open(options Options) (*Set, error) {
 	slices.SortFunc(files, compareFiles)
 	s.files.Store(&files)
 	s.areNamesDurable.Store(len(files) == 0)
+	// A directory with a file was made durable before that file was created.
+	s.isDirectoryDurable.Store(len(files) > 0)
 	return s, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"path/filepath"
 
@@ -29,11 +30,11 @@ func (s *Set) createFile(
 		return fmt.Errorf("%w: range=%v is empty", ErrInvalidArgument, offsets)
 	}
 	runRequest := s.newScheduledRunner(ctx, class)
-	// A directory with a file was made durable before that file was created.
-	if len(s.getFiles()) == 0 {
+	if !s.isDirectoryDurable.Load() {
 		if err := runRequest(vfs.BlockBytes, s.createDirectory); err != nil {
 			return err
 		}
+		s.isDirectoryDurable.Store(true)
 	}
 	f := s.newFile(offsets, s.lastNumber.Add(1))
 	temporary := &file{identity: f.identity, path: f.path + temporarySuffix}
@@ -59,8 +60,13 @@ func (s *Set) createFile(
 	return err
 }
 
-// createDirectory creates no parent: if the call failed midway, the next one would take that parent for durable.
+// createDirectory leaves the parent to CreateParent: if the call failed midway, the next one would take that parent for durable.
 func (s *Set) createDirectory() error {
+	if s.options.CreateParent != nil {
+		if err := s.options.CreateParent(); err != nil {
+			return err
+		}
+	}
 	if _, err := s.options.FS.Stat(filepath.Dir(filepath.Clean(s.options.Path))); err != nil {
 		return err
 	}
@@ -69,6 +75,9 @@ func (s *Set) createDirectory() error {
 
 func (s *Set) writeTemporaryFile(runRequest requestRunner, temporary *file, produce func(*file, *directWriter) error) error {
 	handle, err := s.options.FS.Open(temporary.path, vfs.Create|vfs.Truncate|vfs.Direct)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.isDirectoryDurable.Store(false) // Another program has removed the directory.
+	}
 	if err != nil {
 		return err
 	}

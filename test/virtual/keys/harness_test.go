@@ -140,3 +140,11 @@ func (l *keyedLog) recoverLog(node *virtual.Node, name string) {
 		return err
 	})
 }
+
+// recoverLogFrom accepts what survivor lacks.
+func (l *keyedLog) recoverLogFrom(survivor *virtual.Node) {
+	l.WaitUntil("the log is recovered", func(ctx context.Context) error {
+		_, err := survivor.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: survivor.Name})
+		return err
+	})
+}

@@ -216,7 +216,15 @@ func TestForcedRecoveryAcceptsTheLossOfKeysThatItsSurvivorLacks(t *testing.T) {
 		l.removeFiles(survivor, lostFile)
 		survivor.Start()
 		l.recoverLog(survivor, "_catalog")
-		l.recoverLog(survivor, logName)
+		l.WaitUntil("the recovery names the lost keys", func(ctx context.Context) error {
+			_, err := survivor.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
+			require.Error(t, err)
+			if strings.Contains(err.Error(), "idempotency keys") {
+				return nil
+			}
+			return err
+		})
+		l.recoverLogFrom(survivor)
 		for number, offset := range l.offsets {
 			result, err := l.Client.AppendBatch(t.Context(), logName, buildBatch(number))
 			require.NoError(t, err)
