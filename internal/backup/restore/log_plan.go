@@ -23,6 +23,8 @@ type LogPlan struct {
 	Err error
 	// Warning, unless it is nil, is why an earlier state than the requested one is restored.
 	Warning error
+	// MayLoseKeys means that the source may have had live idempotency keys below FirstOffset, which no backup has.
+	MayLoseKeys bool
 }
 
 // isLoss reports whether err shows that the backup lacks something, as opposed to a failure of the store or the keyring.
@@ -54,6 +56,7 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 		return nil, err
 	}
 	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
+	plan.MayLoseKeys = state.mayLoseKeys
 	plan.SizeBytes = state.Extent.End.Byte - state.Start.Byte
 	plan.Origin = &catalog.Origin{
 		StoreURL: p.request.StoreURL, ClusterID: p.Source.ClusterID(), LogID: plan.Log.ID, HistoryNonce: state.stream.History.Nonce,

@@ -34,6 +34,8 @@ type State struct {
 	stream *bucket.Stream
 	// baseIndex is that of the uploaded checkpoint from which the state was built, or 0.
 	baseIndex uint64
+	// mayLoseKeys means that records which retention has removed may have had live idempotency keys.
+	mayLoseKeys bool
 }
 
 // ReadFrames passes the frames of s from position from on to handle. It fails unless they end at the position of s.
@@ -121,6 +123,7 @@ func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(stor
 		s.State = replay.Finish(index)
 	}
 	s.Index, s.Term = index, (uint64(s.stream.History.Generation)+1)<<generationShift
+	s.mayLoseKeys = s.Sequencer.HasFiledKeys() && s.Sequencer.KeyFloor() < s.Sequencer.FirstOffset()
 	s.Sequencer.EndHistory()
 	return nil
 }

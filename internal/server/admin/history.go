@@ -49,10 +49,14 @@ func (v *logView) isLoanEnding() bool {
 
 // describeMissingHistory returns a detail of describeProblem for a replica with LacksHistory.
 func describeMissingHistory(status *weirv1.ReplicaStatus) string {
-	if status.IsOnLoan {
-		return fmt.Sprintf("the replica on %s is on loan, and lacks %d bytes of history", status.Node, status.MissingHistoryBytes)
+	missing := "key files"
+	if status.MissingHistoryBytes > 0 {
+		missing = fmt.Sprintf("%d bytes of history", status.MissingHistoryBytes)
 	}
-	return fmt.Sprintf("the replica on %s lacks %d bytes of history", status.Node, status.MissingHistoryBytes)
+	if status.IsOnLoan {
+		return fmt.Sprintf("the replica on %s is on loan, and lacks %s", status.Node, missing)
+	}
+	return fmt.Sprintf("the replica on %s lacks %s", status.Node, missing)
 }
 
 // historyFindings collects the logs with a loan or missing history.

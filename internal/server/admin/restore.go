@@ -98,6 +98,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		r.addWarning("the logs in a damaged object may end early: %s", description)
 	}
 	var failures []*weirv1.BackupLog
+	var namesWithoutKeys []string
 	for index := range r.plan.Logs {
 		log := &r.plan.Logs[index]
 		name, existing := r.getName(log), state.LogByName(r.getName(log))
@@ -125,7 +126,14 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		if log.Warning != nil {
 			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
 		}
+		if log.MayLoseKeys {
+			namesWithoutKeys = append(namesWithoutKeys, name)
+		}
 		r.names, response.Logs = append(r.names, name), append(response.Logs, description)
+	}
+	if len(namesWithoutKeys) > 0 {
+		r.addWarning("%d logs, such as %q, lose the idempotency keys of the records that retention has removed; "+
+			"a repeat of those appends is stored again", len(namesWithoutKeys), namesWithoutKeys[0])
 	}
 	response.LogCount, response.FailureCount = uint32(len(r.names)), uint32(len(failures))
 	response.Logs = append(failures, response.Logs...)

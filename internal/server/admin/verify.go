@@ -173,7 +173,7 @@ func (v *verification) checkReplicas(view *logView) string {
 			return fmt.Sprintf("the replica on %s is %s and has applied index %d of %d",
 				status.Node, status.State, status.AppliedIndex, v.target.AppliedIndex)
 		case status.LacksHistory:
-			return fmt.Sprintf("the replica on %s lacks %d bytes of history", status.Node, status.MissingHistoryBytes)
+			return describeMissingHistory(status)
 		case status.Role == string(replica.RoleLearner):
 			return fmt.Sprintf("the replica on %s is not a voter", status.Node)
 		}

@@ -40,7 +40,9 @@ type keyedLog struct {
 
 func runWithLog(t *testing.T, options virtual.Options, replicaCount uint32, settings *weirv1.LogSettings, test func(*testing.T, *keyedLog)) {
 	t.Parallel()
-	options.Configure = func(node *config.Node) { node.SegmentBytes = segmentBytes }
+	if options.Configure == nil {
+		options.Configure = func(node *config.Node) { node.SegmentBytes = segmentBytes }
+	}
 	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
 		_, err := c.Admin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{logName}, ReplicaCount: replicaCount, Settings: settings})
 		require.NoError(t, err)
