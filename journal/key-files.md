@@ -225,6 +225,32 @@ with ten times the keys it will probably miss appends. Followers should keep the
 - An entry's key is XXH3-128 and its payload's hash XXH3-64, as in v0.3.0. A publisher that chooses collisions can make its own log drop its append. The key's text would
   remove that, at 30 or more bytes per key.
 
+## Independent test
+
+Real processes on four cores, with segments of 64 KiB or 4 MiB so that most keys were only in files. Two Go clients pipelined new keys, repeats of any age,
+conflicts and appends without a key. The checker required one offset for each key, one key for each offset, each client's order, and an end offset that leaves
+no room for a second copy. At the end it repeated every key. It reported the fourth finding below. Scripts with HTTP and the CLI showed the others.
+
+| Run | Result |
+|---|---|
+| RUNS runs of 100 to 110 s on five nodes, with three logs at 500 or 2,500 appends/s each: kills, freezes, power loss on one or all nodes, erased and old directories, slow and full disks, loans, moves, damaged and deleted key files, changed windows | KEYS million keys; no wrong answer, and each was repeated at the end |
+| Windows of 4 to 60 s, changed between 14 kills | 12,500 duplicates and 7,900 expired keys; none expired early |
+| A rolling upgrade from v0.3.0 under load, then an erased node, a restart of all, and a raise for keys of v0.3.0 | Every key kept |
+| Old copies of all directories; damaged WALs on all nodes; a lost majority; all disks full; deletion and recreation | Every key of a kept record or key file kept, and no other |
+| Every copy of a trimmed log's key files deleted | `BUSY` and `key-files`, until the window was lowered for a moment |
+
+| Found | Now |
+|---|---|
+| A forced recovery verified and fetched the survivor's key files only after it had dropped the other replicas. With one damaged block in each of the survivor's files, 10 to 28 of 67 repeats were stored again, although a running replica had every key. A reduction to one replica did not verify them at all, and then refused keyed appends | Both repair the key files along with the records. A recovery needs `--from` to lose keys |
+| After `rm -r` of a log's directory of key files, its nodes wrote no file until a restart, so a log with all its records refused keyed appends | The next write creates the directory |
+| A restore stored 55 of 60 repeats to a trimmed log again, and said nothing | It warns. The keys are still lost |
+| A node of v0.3.0 sends no `original_offset`, which then reads as 0 | In the changelog |
+| The status said that a replica without key files "lacks 0 bytes of history" | It names them |
+| While a search cannot succeed, appends without a key and cursor updates took 0.9 s, behind keyed ones | Open. Letting them pass needs a queue for each publisher, and refusing after one failed search would turn a peer's restart into `BUSY` |
+
+The test that replaced `TestLongIdempotencyWindowIsReportedAndCanBeLowered` left the refusal of keys and the problem `idempotency-keys` untested.
+`TestKeysThatCannotMoveToFilesAreRefusedAndReported` covers them again.
+
 ## Options that lost
 
 | Option | Why |
