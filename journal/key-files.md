@@ -233,7 +233,7 @@ no room for a second copy. At the end it repeated every key. It reported the fou
 
 | Run | Result |
 |---|---|
-| RUNS runs of 100 to 110 s on five nodes, with three logs at 500 or 2,500 appends/s each: kills, freezes, power loss on one or all nodes, erased and old directories, slow and full disks, loans, moves, damaged and deleted key files, changed windows | KEYS million keys; no wrong answer, and each was repeated at the end |
+| 11 runs of 100 to 110 s on five nodes, with three logs at 500 or 2,500 appends/s each: kills, freezes, power loss on one or all nodes, erased and old directories, slow and full disks, loans, moves, damaged and deleted key files, changed windows | 3.4 million keys; no wrong answer, and each was repeated at the end |
 | Windows of 4 to 60 s, changed between 14 kills | 12,500 duplicates and 7,900 expired keys; none expired early |
 | A rolling upgrade from v0.3.0 under load, then an erased node, a restart of all, and a raise for keys of v0.3.0 | Every key kept |
 | Old copies of all directories; damaged WALs on all nodes; a lost majority; all disks full; deletion and recreation | Every key of a kept record or key file kept, and no other |
@@ -247,6 +247,9 @@ no room for a second copy. At the end it repeated every key. It reported the fou
 | A node of v0.3.0 sends no `original_offset`, which then reads as 0 | In the changelog |
 | The status said that a replica without key files "lacks 0 bytes of history" | It names them |
 | While a search cannot succeed, appends without a key and cursor updates took 0.9 s, behind keyed ones | Open. Letting them pass needs a queue for each publisher, and refusing after one failed search would turn a peer's restart into `BUSY` |
+
+That refusal can be needless. A replica removes expired files before a checkpoint has their floor, so one that crashes just then lacks them until
+it learns of the commit. With a window of 3 s and a shorter retention, 4 of 18 recoveries needed `--from`. A day's floor rises every 90 minutes.
 
 The test that replaced `TestLongIdempotencyWindowIsReportedAndCanBeLowered` left the refusal of keys and the problem `idempotency-keys` untested.
 `TestKeysThatCannotMoveToFilesAreRefusedAndReported` covers them again.

@@ -2,6 +2,8 @@ package seeded
 
 import (
 	"context"
+	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -54,12 +56,20 @@ func (s *scenario) forceDeletion() {
 	s.beginPeriod(log, change)
 }
 
+// missingKeysPattern matches the refusal of a survivor without some key files, and captures its name.
+var missingKeysPattern = regexp.MustCompile(`the records on (\S+) could not be verified .* lacks idempotency keys`)
+
 // requestRecovery returns nil if the node refuses, as it must for a log that has its majority.
 func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.RecoverLogResponse {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
 	startTime := s.getTime()
 	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
+	// The operator accepts the loss, and repeatKeys checks that no key of its own is among it.
+	if match := missingKeysPattern.FindStringSubmatch(fmt.Sprint(err)); match != nil {
+		s.logEvent("accepts a recovery without some key files", "log", logName, "error", err)
+		response, err = node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: match[1]})
+	}
 	s.recordRecoveryCall(logName, startTime)
 	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "response", response, "error", err)
 	return response
