@@ -229,7 +229,7 @@ with ten times the keys it will probably miss appends. Followers should keep the
 
 Real processes on four cores, with segments of 64 KiB or 4 MiB so that most keys were only in files. Two Go clients pipelined new keys, repeats of any age,
 conflicts and appends without a key. The checker required one offset for each key, one key for each offset, each client's order, and an end offset that leaves
-no room for a second copy. At the end it repeated every key. It reported the fourth finding below. Scripts with HTTP and the CLI showed the others.
+no room for a second copy. At the end it repeated every key. It reported the missing `original_offset` below. Scripts with HTTP and the CLI showed the others.
 
 | Run | Result |
 |---|---|
@@ -243,6 +243,7 @@ no room for a second copy. At the end it repeated every key. It reported the fou
 |---|---|
 | A forced recovery verified and fetched the survivor's key files only after it had dropped the other replicas. With one damaged block in each of the survivor's files, 10 to 28 of 67 repeats were stored again, although a running replica had every key. A reduction to one replica did not verify them at all, and then refused keyed appends | Both repair the key files along with the records. A recovery needs `--from` to lose keys |
 | After `rm -r` of a log's directory of key files, its nodes wrote no file until a restart, so a log with all its records refused keyed appends | The next write creates the directory |
+| In the seeded runs, a damaged file whose start had expired was never removed, because its replacement began at the floor. `weir verify` failed until it expired | Only its unexpired offsets need a replacement |
 | A restore stored 55 of 60 repeats to a trimmed log again, and said nothing | It warns. The keys are still lost |
 | A node of v0.3.0 sends no `original_offset`, which then reads as 0 | In the changelog |
 | The status said that a replica without key files "lacks 0 bytes of history" | It names them |

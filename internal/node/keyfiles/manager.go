@@ -120,7 +120,8 @@ func (m *Manager) createRoot() (err error) {
 	if _, err := m.config.FS.Stat(m.config.Path); err == nil && m.isRootDurable {
 		return nil
 	}
-	if _, err = m.config.FS.Stat(filepath.Dir(m.config.Path)); err == nil {
+	_, err = m.config.FS.Stat(filepath.Dir(m.config.Path))
+	if err == nil {
 		err = vfs.CreateDirectory(m.config.FS, m.config.Path)
 	}
 	m.isRootDurable = err == nil

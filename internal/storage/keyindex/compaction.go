@@ -28,7 +28,8 @@ func (s *Set) Compact(ctx context.Context, class iosched.Class, window time.Dura
 }
 
 // findRedundantFile returns a file whose range the files of cover have too, or nil. It prefers a damaged file, and then a short one.
-func findRedundantFile(files []*file) (redundant *file, cover []*file) {
+// The replacement of a damaged file may lack the offsets below floor.
+func findRedundantFile(files []*file, floor uint64) (redundant *file, cover []*file) {
 	candidates := slices.Clone(files)
 	slices.SortStableFunc(candidates, compareRangeLengths)
 	for _, mustBeDamaged := range []bool{true, false} {
@@ -36,8 +37,12 @@ func findRedundantFile(files []*file) (redundant *file, cover []*file) {
 			if mustBeDamaged && !f.isDamaged() {
 				continue
 			}
+			required := f.Range
+			if mustBeDamaged {
+				required.Start = max(f.Start, floor)
+			}
 			var end uint64
-			cover, end = appendCover(cover[:0], files, f.Range, f)
+			cover, end = appendCover(cover[:0], files, required, f)
 			if end >= f.End {
 				return f, cover
 			}
@@ -51,7 +56,7 @@ func findRedundantFile(files []*file) (redundant *file, cover []*file) {
 func (s *Set) removeRedundantFiles(ctx context.Context, class iosched.Class) error {
 	isVerified := map[*file]bool{}
 	for {
-		redundant, cover := findRedundantFile(s.getFiles())
+		redundant, cover := findRedundantFile(s.getFiles(), s.floor.Load())
 		if redundant == nil {
 			return s.removeGarbage(ctx, class)
 		}

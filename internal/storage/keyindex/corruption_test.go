@@ -180,3 +180,22 @@ func TestVerifyRestoresFileAfterTransientDamage(t *testing.T) {
 	require.NoError(t, s.Verify(t.Context(), testClass))
 	requireRange(t, s, Range{0, 10})
 }
+
+func TestDamagedFileIsRemovedOnceItsUnexpiredOffsetsAreReplaced(t *testing.T) {
+	const floor = 100
+	fileSystem := vfs.NewMemFS()
+	s := openSet(t, newOptions(fileSystem))
+	writeRanges(t, s, Range{0, 200})
+	require.NoError(t, fileSystem.FlipBit(s.getFiles()[0].path, 0))
+	require.ErrorIs(t, s.Verify(t.Context(), testClass), ErrCorrupt)
+	require.NoError(t, s.RemoveExpiredFiles(t.Context(), testClass, floor))
+
+	writeRanges(t, s, Range{floor + 1, 200})
+	require.NoError(t, compactFully(s, testWindow))
+	require.ErrorIs(t, s.Verify(t.Context(), testClass), ErrCorrupt, "the damaged file has the only copy of one key")
+
+	writeRanges(t, s, Range{floor, floor + 1})
+	require.NoError(t, compactFully(s, testWindow))
+	require.NoError(t, s.Verify(t.Context(), testClass))
+	requireRange(t, s, Range{floor, 200})
+}

@@ -52,6 +52,8 @@ type Set struct {
 	options    Options
 	lastNumber atomic.Uint64
 	residency  atomic.Int32
+	// floor is the last argument of RemoveExpiredFiles.
+	floor atomic.Uint64
 	// isDirectoryDurable is false if the next file must create options.Path first.
 	isDirectoryDurable atomic.Bool
 
