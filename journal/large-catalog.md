@@ -81,3 +81,18 @@ The latter took 11 GB and ten minutes, so 1,000 were not run.
 ## Not done
 
 Every node still holds the whole catalog, 400 bytes per log. The peer port, which is the fallback while gRPC is blocked, sends it in one piece. The status of a million logs was not measured.
+
+## Independent test
+
+Eight real processes with 8,000 logs took about 1,300 creations, updates, moves and deletions through all nodes, during a join, kills, a power loss, freezes, erased catalog files and links of 100 KB/s.
+Every confirmed creation and deletion held, each log ended with three replicas, and `weir verify` passed. After two more kills, the status counted the same 1,331 unavailable logs as the nodes' own lists. That was one run.
+
+The smaller share of keys broke the rolling upgrade, because keys reach no file before cluster version 4. Three nodes with a limit of 256 MiB went from v0.3.0 under keyed appends to four logs, one run each:
+
+| Budget of keys before version 4 | Missed of 930,000, with 18 MB of keys | Missed of 1,560,000, with 46 MB; peak resident memory |
+|---|---|---|
+| 3/64 | 201,153: all, from the first upgraded node to the last | 370,164; 241 MiB |
+| 5/16, as in v0.3.0 | 0 | 62,613; **313 MiB**, when the version rose and all logs filed their keys |
+| **13/64: with the unused shares of filters and uploads** | 0 | 230,229; 235 MiB |
+
+With 30 MB of keys, the last missed 6,163 in the three seconds after the version rose, and reached 255 MiB. A run with the first budget, 42 MB of keys and 4,000 logs reached 262 MiB.

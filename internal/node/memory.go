@@ -4,9 +4,14 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/memory"
 )
+
+// keyBudgetShrinkDuration is the longest time from cluster version 4 until the keys have only their own share.
+const keyBudgetShrinkDuration = time.Minute
 
 // resizeBudgets passes the pressure on memory and disk to the entry cache, the write buffer and admission.
 func (n *Node) resizeBudgets() {
@@ -22,4 +27,16 @@ func (n *Node) resizeBudgets() {
 	bufferLimitBytes := memory.ComputeWriteBufferBytes(n.config.MemoryLimit, percent, freeCacheBytes)
 	n.engine.SetBufferLimit(bufferLimitBytes)
 	n.shareDisk(bufferLimitBytes)
+	n.resizeKeyBudget()
+}
+
+// resizeKeyBudget gives idempotency keys more memory until they can move to key files.
+func (n *Node) resizeKeyBudget() {
+	extraBytes := memory.ComputeMaxExtraKeyBytes(n.config.MemoryLimit)
+	if n.config.GetClusterVersion() >= ids.ClusterVersion4 {
+		previousBytes := n.pool.BudgetBytes(credit.Keys) - n.pool.Limits().KeyBytes
+		stepBytes := extraBytes / int64(keyBudgetShrinkDuration/healthInterval)
+		extraBytes = max(min(previousBytes-stepBytes, n.pool.UsedBytes(credit.Keys)), 0)
+	}
+	n.pool.SetExtraKeyBytes(extraBytes)
 }

@@ -138,6 +138,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.replicaSeeds.Seed(config.Seed, uint64(config.NodeID))
 	n.budgetPercent.Store(100)
+	n.resizeKeyBudget()
 	n.Set = n.newShardSet()
 	n.metrics = newMetrics(n)
 	// Archives outlast the node's ID, so they are beside its directory.

@@ -92,6 +92,8 @@ type Pool struct {
 	accountCount counter
 	// excessPercent is the sum of Account.excessPercent.
 	excessPercent counter
+	// extraKeyBytes is the argument of SetExtraKeyBytes.
+	extraKeyBytes counter
 	// walRate is the argument of SetWALRate.
 	walRate counter
 	// These are the next results of TakeNeed, TakeUrgentRecovery and TakeQuorumDelay.

@@ -36,11 +36,11 @@ func (a *Account) ComputeRoom(resource Resource) Room {
 // ComputeUnusedShareBytes returns the sum of the node's shares of resource, less what all its replicas hold. The result
 // may be negative.
 func (a *Account) ComputeUnusedShareBytes(resource Resource) int64 {
-	return a.pool.budgets[resource]/shareDivisors[resource] - a.deltaBuffer.getUsedBytes(a.pool, resource)
+	return a.pool.BudgetBytes(resource)/shareDivisors[resource] - a.deltaBuffer.getUsedBytes(a.pool, resource)
 }
 
 func (p *Pool) computeRoom(resource Resource, deltaBuffer *DeltaBuffer) Room {
-	budgetBytes := p.budgets[resource]
+	budgetBytes := p.BudgetBytes(resource)
 	return Room{
 		ShareBytes: max(budgetBytes/shareDivisors[resource]/max(p.accountCount.Load(), 1), 1),
 		FreeBytes:  budgetBytes - deltaBuffer.getUsedBytes(p, resource),
@@ -59,7 +59,15 @@ func (p *Pool) ComputeRooms() (rooms Rooms) {
 func (p *Pool) CountAccounts() int64 { return p.accountCount.Load() }
 
 // BudgetBytes returns the node's budget for resource.
-func (p *Pool) BudgetBytes(resource Resource) int64 { return p.budgets[resource] }
+func (p *Pool) BudgetBytes(resource Resource) int64 {
+	if resource == Keys {
+		return p.budgets[resource] + p.extraKeyBytes.Load()
+	}
+	return p.budgets[resource]
+}
+
+// SetExtraKeyBytes sets the amount by which the budget for Keys exceeds Limits.KeyBytes.
+func (p *Pool) SetExtraKeyBytes(sizeBytes int64) { p.extraKeyBytes.Store(sizeBytes) }
 
 // StateNames has the names of Keys, Producers and Cursors in the status and in metrics.
 var StateNames = [stateResourceCount]string{Keys: "idempotency-keys", Producers: "producers", Cursors: "cursors"}

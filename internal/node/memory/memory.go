@@ -40,3 +40,8 @@ func ComputeWriteBufferBytes(memoryBytes, percent, freeCacheBytes int64) int64 {
 	extraBytes := min(max(freeCacheBytes, 0), ComputeBytes(budget.ExtraWriteBuffer, memoryBytes, percent))
 	return ComputeBytes(budget.WriteBuffer, memoryBytes, percent) + extraBytes
 }
+
+// ComputeMaxExtraKeyBytes returns the shares that are unused before cluster version 4, when all idempotency keys stay in memory.
+func ComputeMaxExtraKeyBytes(memoryBytes int64) int64 {
+	return budget.KeyFilters.ComputeBytes(memoryBytes) + budget.Backup.ComputeBytes(memoryBytes)
+}
