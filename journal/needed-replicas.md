@@ -134,3 +134,11 @@ Three equal disks at 1.5 times their rate, with one run each. The limit is the d
 
 So the earlier fall to a third did not appear with a rate for each node. Disks of over 40 MB/s were not tried. Letting apply use the window while the WAL is idle raised the last row to 134, but
 quiet logs then missed appends in 2 of 4 runs, so it was not kept. No leader slows down for a healthy follower that is only a little slower; one that was 10% slower did not pause within 80 s.
+
+## Independent test
+
+Five runs of 70 s on real processes, with 1,500 to 9,000 appends/s, of which a third had keys and half came from a client without retries. One node had apply at 100 KB/s or 1 B/s, or a disk of 1.2 or 1.5 MB/s.
+It was killed or lost power while it received snapshots, if any arrived. Other faults were frozen and dead peers, transfers of leaders, and a power loss on all nodes.
+
+Of 1.1 million acknowledged appends none was lost or moved, and none of 44,617 refused ones was stored. Every repeated key returned its offset. No replica passed its backlog limit,
+and each cluster became healthy and passed `weir verify`. The checker found both of two falsified outcomes. Logs waited for 3.7 s beside apply at 1 B/s, and for 8.4 s beside the disk of 1.2 MB/s, as described above.

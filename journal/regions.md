@@ -46,3 +46,17 @@ On real processes with 301 logs, all had a leader 0.8 s after a kill at 150 ms a
 ## Left
 
 The health criterion compares a node's delay beyond its distance with its peers' whole round trip. At 150 ms, a node must therefore be 300 ms slower to be degraded.
+
+## Independent test
+
+Six real processes in three zones, with TLS, on one core with under 0.1% of steal. 30 logs of five replicas took 300 appends/s from the leader zone. One run each, and no append missed.
+
+| Round trip | Healthy p50; p99 | Target | Longest append when the leader zone froze |
+|---|---|---|---|
+| 70 ms | 71 ms; 78 ms | 101 ms | 0.96 s |
+| 150 ms | 151 ms; 166 ms | 205 ms | 1.75 s |
+
+A node with fsyncs of 200 ms, or 400 ms more on its network, lost its leaders. One with 100 ms more kept them at both distances, and the p99 rose to 283 and 369 ms (distant-slow-node).
+
+After four faults in the leader zone, two or three leaders were still elsewhere 60 s after its return. The return shared the backoff of balancing, which doubles with each transfer up to an hour.
+It now has its own, which is reset once the leader has stayed. All were then back after 47 s, within the nodes' own delays after repeated failures.

@@ -69,9 +69,13 @@ func (r *round) planLeaders() {
 			r.planUnanimousElection(log)
 		case !log.isChangingVoters() && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
-		case r.isLeaderInOtherZone(log) && r.canBalanceLeader(log):
+		case log.zoneBackoff.isActive(r.now):
+		case !r.isLeaderInOtherZone(log):
+			log.zoneBackoff = backoff{}
+		case r.canTransferLeader(log):
 			if r.transferLeader(log, func(node *nodeHistory) bool { return node.isStable && log.Settings.PrefersLeaderOn(node.Node) }) {
-				log.leaderBackoff.recordChange(r.now)
+				log.zoneBackoff.recordChange(r.now)
+				log.leaderBackoff.extend(r.now + leaderChangeCooldown)
 			}
 		}
 	}
@@ -188,9 +192,13 @@ func (r *round) planLeaderBalance(totalRate float64) {
 	}
 }
 
-// canBalanceLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
 func (r *round) canBalanceLeader(log *logHistory) bool {
-	return log.report != nil && len(log.rollbackNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
+	return !log.leaderBackoff.isActive(r.now) && r.canTransferLeader(log)
+}
+
+// canTransferLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
+func (r *round) canTransferLeader(log *logHistory) bool {
+	return log.report != nil && len(log.rollbackNodes) == 0 &&
 		r.getNode(log.leader).isAvailable && !log.isChangingVoters() && log.ID != ids.CatalogLog && !log.report.TransferSlow
 }
 

@@ -42,12 +42,14 @@ type logHistory struct {
 // disturbances is what a log's past changes and pauses leave behind, also while it is dormant.
 type disturbances struct {
 	leaderBackoff, replicaBackoff backoff
+	// zoneBackoff delays a return to the leader zone. It grows only while such returns fail or are undone.
+	zoneBackoff backoff
 	// pauseCounts is that of the last report.
 	pauseCounts map[uint64]uint32
 }
 
 func (d *disturbances) hasDisturbance() bool {
-	return d.leaderBackoff != backoff{} || d.replicaBackoff != backoff{} || len(d.pauseCounts) > 0
+	return d.leaderBackoff != backoff{} || d.replicaBackoff != backoff{} || d.zoneBackoff != backoff{} || len(d.pauseCounts) > 0
 }
 
 type pauseHistory struct {
@@ -84,6 +86,7 @@ func (r *round) examineLog(log *logHistory) {
 	log.load.recordSample(r.now, log.report)
 	if log.leader != 0 && log.leader != best.node.ID {
 		log.leaderBackoff.extend(r.now + leaderChangeCooldown)
+		log.zoneBackoff.extend(r.now + leaderChangeCooldown)
 	}
 	r.recordPauses(log)
 	log.leader = best.node.ID

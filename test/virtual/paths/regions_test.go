@@ -12,7 +12,9 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -72,9 +74,16 @@ func TestUnequallyDistantRegionsAreHealthyAndForwardCalls(t *testing.T) {
 	}
 	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, testLog)
-		time.Sleep(30 * time.Second) // The first balancing moves have ended by then.
-		status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
-		require.NoError(t, err)
+		var status *weirv1.GetStatusResponse
+		for endTime := time.Now().Add(30 * time.Second); time.Now().Before(endTime); time.Sleep(time.Second) {
+			var err error
+			status, err = c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+			require.NoError(t, err)
+			// The first balancing moves may be in progress, but no node may be at fault.
+			for _, problem := range status.Problems {
+				require.NotContains(t, []string{"network", "unreachable", "unavailable"}, problem.Cause, problem.Message)
+			}
+		}
 		require.Equal(t, "healthy", status.Health, status.Problems)
 		for _, zone := range options.Zones {
 			replicas := c.FindReplicas(testLog)
@@ -133,5 +142,35 @@ func TestLeadersStayInTheirZoneWhileItIsHealthy(t *testing.T) {
 		_, err = c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: load.FormatLogName(0), LeaderZone: new("c")})
 		require.NoError(t, err)
 		waitForLeaders("c", 1)
+	})
+}
+
+// The backoff of balancing doubles with each transfer, up to an hour, and must not apply.
+func TestEarlierTransfersDoNotDelayTheMoveToTheLeaderZone(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, describeRegions(3, 30*time.Millisecond), func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		for index, zone := range slices.Repeat([]string{"a", "b", "c"}, 2) {
+			_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: testLog, LeaderZone: &zone})
+			require.NoError(t, err)
+			time.Sleep(30 * time.Second)
+			require.Equal(t, zone, c.FindLeader(testLog).Settings.Zone, "index=%d", index)
+		}
+	})
+}
+
+func TestNodeWithTwiceTheRoundTripOfItsZoneIsDegraded(t *testing.T) {
+	t.Parallel()
+	options := describeRegions(6, 70*time.Millisecond)
+	options.Configure = func(settings *config.Node) { settings.FaultInjection = true }
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(5, testLog)
+		slow := c.FindLeader(testLog)
+		faults := &weirv1.Faults{NetworkDelayNanos: new(int64(100 * time.Millisecond))}
+		_, err := slow.Admin.SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: slow.Name, Faults: faults})
+		require.NoError(t, err)
+		time.Sleep(maxResumeDelay)
+		leader := c.FindLeader(testLog)
+		knownbug.ExpectFailure(t, "distant-slow-node", func(t require.TestingT) { require.NotEqual(t, slow.Name, leader.Name) })
 	})
 }
