@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -64,7 +65,7 @@ func captureLog(local *node.Node, log ids.LogID) (*capture, error) {
 		return nil, err
 	}
 	c := &capture{
-		log: log, history: bucket.History{Generation: uint32(state.Term >> 32), Nonce: state.Sequencer.HistoryNonce()},
+		log: log, history: bucket.History{Generation: raft.GetTermGeneration(state.Term), Nonce: state.Sequencer.HistoryNonce()},
 		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
 		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(),
 	}

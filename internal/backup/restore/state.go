@@ -18,13 +18,9 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-const (
-	// indexShift turns a checkpoint's index into one beyond all that the source can have reached after it. Clients hold
-	// such indexes, as the revisions of cursors and the starts of producers.
-	indexShift = 40
-	// generationShift splits a Raft term; see raft.IsForcedTerm.
-	generationShift = 32
-)
+// indexShift turns a checkpoint's index into one beyond all that the source can have reached after it. Clients hold
+// such indexes, as the revisions of cursors and the starts of producers.
+const indexShift = 40
 
 // State is the first state of a restored log.
 type State struct {
@@ -122,7 +118,7 @@ func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(stor
 	if hasFrames {
 		s.State = replay.Finish(index)
 	}
-	s.Index, s.Term = index, (uint64(s.stream.History.Generation)+1)<<generationShift
+	s.Index, s.Term = index, raft.ComputeFirstTerm(uint64(s.stream.History.Generation)+1)
 	s.mayLoseKeys = s.Sequencer.HasFiledKeys() && s.Sequencer.KeyFloor() < s.Sequencer.FirstOffset()
 	s.Sequencer.EndHistory()
 	return nil

@@ -15,6 +15,12 @@ const (
 	maxGenerationGap = 1 << 16
 )
 
+// GetTermGeneration returns the number of calls of ForceSoleVoter before term.
+func GetTermGeneration(term uint64) uint32 { return uint32(term >> generationShift) }
+
+// ComputeFirstTerm returns the lowest term of generation.
+func ComputeFirstTerm(generation uint64) uint64 { return generation << generationShift }
+
 // IsForcedTerm reports whether term follows a call of ForceSoleVoter.
 func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
 
