@@ -76,3 +76,32 @@ That read ran at 686, 384 and 761 MB/s from the disk, and Kafka's at 985 to 1,29
   4. A body file is removed with the last segment or entry that names it. Overwritten and duplicate entries leave dead space.
 
   That costs an fsync per busy log and group commit, and a second kind of file in repair, snapshots, archives and conversion. It needs a power-loss sweep of its own.
+
+## Independent test
+
+Real processes, with franz-go in every codec and the Go client with and without compression. Each record could be regenerated from its ID, and had a
+null, empty or ordinary key, value and headers. The checker compared each acknowledgement with the log, and failed on two falsified ones.
+
+| Run | Result |
+|---|---|
+| Kills, a pause, a power loss, a cut link and throttled apply; CreateTime, LogAppendTime and retention | No loss, duplicate or reordering |
+| Reads from random offsets with random limits, by key and by time, through the Go client, HTTP, Fetch and ListOffsets | Equal. Fetch v8 had no zstd |
+| Java, confluent-kafka and KafkaJS (gzip) from offset 1,234; `weir restore`; an archive | Equal |
+| Retries and idempotency keys with another codec or none | The original offset |
+| Wrong counts, truncated data, 200 MiB of zeros | `INVALID_RECORD`, `MESSAGE_TOO_LARGE` or `INVALID` |
+| A rolling upgrade from v0.3.0, beside both releases' `weir bench` | No miss; compression began by itself |
+| Four nodes with one thread, 16,000 appends/s from both releases; pauses, slow and full disks, a clock offset, a crash of all | No loss or duplicate. No append of the checker that got `busy` was stored |
+
+Found and fixed:
+
+- **A key lookup copied the matches of every compressed frame in a block.** With 1 KB frames that expand to 8 MB, a node with a limit of 256 MiB took 1.6 GB, and 95 of 102 lookups
+  timed out. It now decompresses newest first, until the result is full: 205 MB, and 1,073 lookups without a timeout.
+- **Go's decoders read more than the consumers' do.** Java stopped at S2, two lz4 frames, legacy lz4 and a zstd window of 256 MiB. librdkafka stopped at the first three, and silently skipped
+  the records of a second gzip member. Such batches are stored uncompressed, as they were before. The large window is refused, because any frame of a batch can have it.
+- **Decompression buffers grew with the cores.** `sync.Pool` keeps one for each processor, and nothing bounded the append streams. With `GOMAXPROCS=32` and that limit, reads took
+  350 MB and refused appends 363 MB. With one free list and a bound, they take 203 and 179 MB.
+
+Open: slow-peer-link in [known issues](../docs/known-issues.md#hangs-and-crashes). It appeared when a needed voter with a limit of 150 KiB/s also fetched its history, and v0.3.0 stalls
+likewise at 40 KiB/s. `weir fault --network-rate` aggravates it: it delays a whole read of 95 KB, so the peer replaces the connection. Smaller reads did not restore the goodput.
+
+Not reached: a leader that lacks history. The voters with a tail either did not stay leader, or had fetched their history before the reads.
