@@ -7,6 +7,11 @@ Mapping EIO to `ErrCorrupt` would have failed a whole read, and so reported the 
 now finds the bad blocks by bisection and returns zeros for them, which the checksums reject like any other damage.
 A repair writes whole blocks.
 
+An unreadable block that held only zeros passes the checksum. Its frame is served intact, and is neither reported nor rewritten.
+Seed 260 of the seeded runs hit such a block, and failed because the comparison of sealed segments read the files without
+`vfs.ReadAroundDamage`. The first guess, that the block was padding, was wrong: it was at byte 8,192 of 71,078 bytes of frames. The
+comparison now reads as the store does, so an unrepaired block with any other content still differs from the other replicas.
+
 ## A torn sector
 
 Each flush rewrites the incomplete last block, which can hold checkpointed records that the WAL has dropped. With

@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -201,7 +200,7 @@ func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSeg
 			continue
 		}
 		segment := sealedSegment{storeFile: file, nodeName: node.Name, endByte: files[index+1].startByte}
-		// Padding, or the former content of a reused file, may follow the frames, and may be unreadable.
+		// Padding, or the former content of a reused file, may follow the frames.
 		segment.frames, err = readPrefix(node.Disk.Files(), file.path, segment.endByte-segment.startByte)
 		if err != nil {
 			return nil, err
@@ -211,14 +210,17 @@ func readSealedSegments(node *virtual.Node, log ids.LogID) (segments []sealedSeg
 	return segments, nil
 }
 
-// readPrefix returns the first sizeBytes of a file, or all of a shorter one.
+// readPrefix returns the first sizeBytes of a file, or all of a shorter one. As in the store, an unreadable block reads as
+// zeros. It then differs from the other replicas unless it held only zeros, in which case its frame is intact and gets no repair.
 func readPrefix(fileSystem vfs.FS, path string, sizeBytes uint64) ([]byte, error) {
 	file, err := fileSystem.Open(path, vfs.ReadOnly)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	return io.ReadAll(io.NewSectionReader(file, 0, int64(sizeBytes)))
+	data := make([]byte, sizeBytes)
+	count, err := vfs.ReadAroundDamage(file, data, 0, func(int64) {})
+	return data[:count], err
 }
 
 // checkSealedSegments requires that sealed segments which overlap have the same bounds, salt and content on all replicas.
