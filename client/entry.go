@@ -27,6 +27,9 @@ const (
 	minConnectBackoff, maxConnectBackoff = 50 * time.Millisecond, 400 * time.Millisecond
 	// The time between two reviews of the sessions is random, so that clients that started together drift apart.
 	minReviewInterval, maxReviewInterval = 2 * time.Second, 8 * time.Second
+	// If both sessions fail within alternationWindow, the client tries another node. A log that has lost its majority looks
+	// the same, so the pause before the next try doubles up to maxReplacementPause.
+	alternationWindow, maxReplacementPause = time.Second, time.Minute
 	// maxIdleReviews is the number of reviews without an append after which the standby is closed.
 	maxIdleReviews = 6
 	// One in standbyRenewalOdds reviews replaces the standby, so that a new or returned node gets its share.
@@ -77,6 +80,9 @@ type entrySet struct {
 	failureCount int
 	lastFailure  *weirv1.Error
 	connectTimer *time.Timer
+	// moveTime is when a failure last made the standby the primary, and replacementTime when two such moves last caused a
+	// connection. Both are 0 until then.
+	moveTime, replacementTime, replacementPause time.Duration
 
 	// reviewTimer runs while isReviewScheduled is true.
 	reviewTimer       *time.Timer
@@ -289,7 +295,7 @@ func (s *session) getEntryReport() (streamCount int, standbyAddresses []string) 
 }
 
 // reportFailure moves to the standby if failed, which may be nil, is the primary session. The client connects only if it
-// has no standby, so a log without a leader costs no handshakes. It returns true if another session is the primary.
+// has no standby or that fails too, so an election costs no handshakes. It returns true if another session is the primary.
 func (e *entrySet) reportFailure(failed *session) (hasMoved bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -300,11 +306,29 @@ func (e *entrySet) reportFailure(failed *session) (hasMoved bool) {
 		e.demandSession()
 	case !e.sessions[1].isLate.Load():
 		e.setPrimary(1)
+		e.recordMove()
 		return true
 	case failed.isSilent.Load() && e.sessions[1].isSilent.Load():
 		e.demandSession()
 	}
 	return false
+}
+
+// recordMove replaces a session if both have failed, because a partition can separate both from a leader. It requires e.mutex.
+func (e *entrySet) recordMove() {
+	now := e.client.getTime()
+	isAlternating := e.moveTime != 0 && now-e.moveTime < alternationWindow
+	e.moveTime = now
+	if !isAlternating || now < e.replacementTime+e.replacementPause {
+		return
+	}
+	// The pause starts again once the failures have stopped for as long.
+	if now >= e.replacementTime+2*e.replacementPause+alternationWindow {
+		e.replacementPause = 0
+	}
+	e.replacementPause = min(max(2*e.replacementPause, alternationWindow/2), maxReplacementPause)
+	e.replacementTime = now
+	e.demandSession()
 }
 
 // leaveLateSession repeats the appends of late on another session, if there is a timely one. It must be called with no

@@ -125,6 +125,9 @@ An entry node that finds no leader tells its publishers to stay if it reaches al
 appends stays ready when its path goes silent. If the tunnels had failed too, nothing replaced the link for a minute. A seeded run failed 19 times in 120 for that. A link now
 counts only while its last poll was answered, and the same run failed 0 times in 120. Three directed whole-cluster tests did not reach the state, so its test is a unit test.
 
+Two more seeds then showed a client that alternated for good between two entry nodes, both of which were cut off from the leader. It connected only if it had no standby,
+so that an election costs no handshakes. Two failures within a second now cause one connection, with a pause that doubles up to a minute, because a log without a majority looks the same.
+
 ## Left
 
 - A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, and usually misses in its first second. Closing a client's other connections once one has answered (cec24802) showed no gain: 22, 601 and 1,424 misses, against 591, 1,016 and 421, with up to 3% of steal.

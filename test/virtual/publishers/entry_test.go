@@ -227,3 +227,25 @@ func TestReadsShareTheConnectionToTheEntryNode(t *testing.T) {
 		require.EqualValues(t, 1, meter.connectionCount.Load())
 	})
 }
+
+func TestPublisherLeavesTwoEntryNodesThatAPartitionSeparatesFromTheLeader(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, testLog)
+		addIdleClients(t, c)
+		leader := c.FindLeader(testLog)
+		others := c.ListOthers(leader)
+		c.Network.SetLink(publisherHost, leader.Name, network.Conditions{IsRefusing: true})
+		publisher := newClientOf(c, others[0])
+		for range 40 {
+			_, err := publisher.Append(t.Context(), testLog, client.Record{})
+			require.NoError(t, err)
+			time.Sleep(250 * time.Millisecond)
+		}
+		c.Network.Heal()
+		c.Isolate(leader)
+		time.Sleep(time.Second)
+		_, _ = publisher.Append(t.Context(), testLog, client.Record{}) // The entry nodes find that their links have failed.
+		_, err := publisher.Append(t.Context(), testLog, client.Record{})
+		require.NoError(t, err)
+	})
+}
