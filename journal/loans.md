@@ -45,6 +45,10 @@ Two more came from tests of whole clusters. A store that was inherited after the
 intact copy: they now count as acknowledged. And a log with a loan from a replaced catalog never returned to the recovered catalog's voters, because the controller compared only
 configurations without learners.
 
+Keeping holders as learners also let replaced learners accumulate. After a restore, a node starts every replica as suspect until it has the catalog from its leader, and the
+controller renewed such a learner in each round, 20 ms apart. The configuration reached its 16 members, the leader could add no further one, and the move never ended (seed 142, in
+11 of 25 runs). Now a node reports a suspect learner only once a renewal can end the suspicion, and a leader at the limit releases the learners that its target has replaced, subject to H3.
+
 ## Loans
 
 The catalog keeps a log's *home voters* beside its voters, and each round derives the voters from them anew. That needs no record of which replica stands in for which, so a

@@ -56,7 +56,7 @@ func (s *session) reconcileLeaders(
 	}
 	if s.node.IsRollbackPossible() {
 		for _, status := range s.node.ReplicaStatuses() {
-			if status.IsRollbackPossible {
+			if s.shouldReportSuspicion(state, &status) {
 				response.SuspectLogIds = append(response.SuspectLogIds, uint64(status.Log))
 			}
 		}
@@ -106,6 +106,15 @@ func findSuccessorIndex(log *catalog.Log, status *node.ReplicaStatus, report *cl
 					(follower.IsNodeHealthy || isReducingToOneVoter(log, status.Configuration))
 			})
 	})
+}
+
+// shouldReportSuspicion omits the suspect replicas for which the controller would renew a learner in every round: one that
+// state has already replaced, and a learner whose replacement would be suspect too, because startCatalog is unknown.
+func (s *session) shouldReportSuspicion(state *catalog.State, status *node.ReplicaStatus) bool {
+	if log := state.Log(status.Log); log != nil && log.ReplicaOn(status.ID.Node()).Generation() > status.ID.Generation() {
+		return false
+	}
+	return status.IsRollbackPossible && (status.Role != replica.RoleLearner || s.startCatalog.Load() != nil)
 }
 
 func (s *session) listLeaderStatuses() []node.ReplicaStatus {

@@ -23,6 +23,11 @@ type Target struct {
 	KeepsHolders bool
 }
 
+// replacesReplica reports whether t has another replica on the node of id. The catalog then no longer lists id.
+func (t *Target) replacesReplica(id ids.ReplicaID) bool {
+	return slices.ContainsFunc(t.Voters, func(voter ids.ReplicaID) bool { return voter != id && voter.Node() == id.Node() })
+}
+
 // membershipState is reset with each term.
 type membershipState struct {
 	// target is the argument of an unfinished ChangeConfiguration, or the zero value.
@@ -72,6 +77,10 @@ func (r *Replica) advanceConfiguration(now time.Duration) {
 		members = voters
 	case len(members) > len(current.Voters)+len(current.Learners):
 		voters = current.Voters
+		// Each renewal of a learner adds a member. The core refuses this release too until every voter has the history.
+		if len(members) > raft.MaxMembers {
+			members = slices.DeleteFunc(members, func(id ids.ReplicaID) bool { return !current.IsVoter(id) && target.replacesReplica(id) })
+		}
 	case !r.canExchangeVoters(now, current, index):
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -38,6 +39,19 @@ func TestDeadVoterIsExchangedAtOnceAndStaysAHolderDuringALoan(t *testing.T) {
 		configuration := leader.replica.Status().CommittedConfiguration
 		require.Equal(t, target.Voters, configuration.Voters)
 		require.Equal(t, keepsHolders, len(configuration.Learners) > 0)
+	}
+}
+
+func TestRenewedLearnersDoNotExhaustTheMemberLimit(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog)
+	c.stopNode(4)
+	for generation := range uint32(2 * raft.MaxMembers) {
+		learner := ids.NewReplicaID(4, generation+1)
+		target := Target{Voters: append(createReplicaIDs(1, 2, 3), learner)}
+		leader.drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(target)) })
+		c.runFor(time.Second)
+		require.Contains(t, leader.replica.Status().CommittedConfiguration.Learners, learner)
 	}
 }
 
