@@ -9,20 +9,31 @@ work_directory=$(mktemp -d)
 trap 'wait; rm -rf "$work_directory"' EXIT
 mutation_count=0
 
+# added_edits has the FILE, ORIGINAL and REPLACEMENT of each edit that the next mutation makes besides its own.
+added_edits=()
+
+# add_edit FILE ORIGINAL REPLACEMENT makes the next mutation revert a second protection, in another file.
+add_edit() { added_edits+=("$@"); }
+
 # check_mutation NAME FILE ORIGINAL REPLACEMENT [ARGUMENT...]
 check_mutation() {
-	local name=$1 file=$source_directory/$2 original=$3 replacement=$4 source directory
+	local name=$1 edits=("${@:2:3}" "${added_edits[@]}") replacements='' index file source directory
+	added_edits=()
 	[[ $name =~ $name_pattern ]] || return 0
 	mutation_count=$((mutation_count + 1))
 	directory=$work_directory/$mutation_count
 	mkdir "$directory"
-	source=$(<"$file")
-	if [[ $source != *"$original"* ]]; then
-		echo "| $name | no longer applies to $file | |" >"$directory/row"
-		return
-	fi
-	printf '%s\n' "${source/"$original"/"$replacement"}" >"$directory/mutant.go"
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$directory/mutant.go" >"$directory/overlay.json"
+	for ((index = 0; index < ${#edits[@]}; index += 3)); do
+		file=$source_directory/${edits[index]}
+		source=$(<"$file")
+		if [[ $source != *"${edits[index + 1]}"* ]]; then
+			echo "| $name | no longer applies to $file | |" >"$directory/row"
+			return
+		fi
+		printf '%s\n' "${source/"${edits[index + 1]}"/"${edits[index + 2]}"}" >"$directory/mutant$index.go"
+		replacements+="${replacements:+, }\"$PWD/$file\": \"$directory/mutant$index.go\""
+	done
+	printf '{"Replace": {%s}}' "$replacements" >"$directory/overlay.json"
 	while (($(jobs -pr | wc -l) >= job_count)); do
 		wait -n || true
 	done

@@ -101,6 +101,8 @@ check_mutation 'unmasked store gets a manifest' storage/store/manifest_file.go \
 	'return s.firstOffset > s.recordedFirstOffset &&' 'return s.manifestEnd.Byte == 0 || s.firstOffset > s.recordedFirstOffset &&' \
 	heal $first_upgrade_seed
 check_mutation 'no store is converted' storage/engine/convert.go 'v == nil || !v.isUpgraded' 'true' heal $first_upgrade_seed
+# The join of split segments would repair this mutation.
+add_edit storage/engine/join.go 'log.needsJoin = true' 'return'
 check_mutation 'segment ends at a local size' storage/store/write.go \
 	'next.isVersion1() && !active.hasKeptBytes() &&' \
 	'!active.hasKeptBytes() && active.buffer.end >= 4096<<(s.directory.options.SegmentBytes%3) ||' heal $first_upgrade_seed
