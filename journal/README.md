@@ -122,6 +122,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Apache Kafka as a peer](kafka-peer.md)
 - [Timings of each feature](feature-timings.md)
 - [The measurements behind the published figures](final-measurements.md)
+- [Tails, loans and key files on an otherwise idle machine](quiet-runs.md)
 - [Figures of earlier builds](earlier-figures.md)
 
 ## Tests

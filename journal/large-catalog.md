@@ -42,8 +42,8 @@ the new version only. CPU steal was not recorded; the host kept the cores waitin
 | Missed, of appends to 80,000 idle logs in 5 s from one new client | | **5,409, 0 and 12,345** | 0 |
 
 The first error of those misses was a route that the client had yet to look up. It made one call of 1,000 names at a time, so it fell behind 16,000 names a
-second once a call took 62 ms. A call now has up to 4,000. Against `clienttest` with lookups of 60 ms, that took the longest wait from 1.5 s to 0.15 s. The 60 nodes were not run again,
-so it is an inference that their lookups were that slow.
+second once a call took 62 ms. A call now has up to 4,000. Against `clienttest` with lookups of 60 ms, that took the longest wait from 1.5 s to 0.15 s. It is an inference that the lookups of the 60 nodes
+were that slow. [Three later runs](quiet-runs.md#keys-and-many-logs), on 32 cores, missed none.
 
 Two more changes were tried for the creations' p99, on twelve nodes of a busy machine, in three alternating runs: 259, 319 and 1,727 ms before, and 169, 4,736 and 338 ms after, which shows nothing.
 The wait for new leaders no longer scans a node's other logs, which was 9% of its profile. Dropping the pause after a save was not kept. The slow runs look like a queue: the catalog
