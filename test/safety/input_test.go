@@ -118,7 +118,8 @@ func TestDestructiveUpdateNeedsConfirmation(t *testing.T) {
 	require.Equal(t, createdSettings.String(), description.Settings.String())
 
 	output, err := cluster.runCommand("log", "update", "payments", "--retention-age=1h", "--retention-bytes=1GB")
-	require.NoError(t, err, output)
+	require.Error(t, err)
+	require.Contains(t, output, "removes no record yet")
 	output, err = cluster.runCommand("log", "update", "payments", "--retention-age=90ms", "--yes")
 	require.NoError(t, err, output)
 	require.EqualValues(t, 90, cluster.describeLog(node, "payments").Settings.RetentionMs)
@@ -132,7 +133,7 @@ func TestAdministrativeChangesAreLoggedWithTheirCaller(t *testing.T) {
 	cluster.createLogs(node, nil, "payments")
 	ctx := cluster.newTokenContext(cluster.createToken("alice", adminGrants), callTimeout)
 	admin := cluster.dialAdminService(node)
-	_, err := admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: "payments", RetentionMs: new(uint64(90))})
+	_, err := admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: "payments", RetentionMs: new(uint64(90)), Confirm: true})
 	require.NoError(t, err)
 	_, err = admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: "payments"})
 	require.NoError(t, err)

@@ -109,7 +109,7 @@ func TestDelayedAdministrativeChangeHasNoEffect(t *testing.T) {
 	cluster.createLogs(cluster.Nodes[0], nil, "payments")
 	operator, delayer := cluster.newDelayedClient("payments")
 	setRetention := func(caller *client.Client, retentionBytes uint64, timeout time.Duration) error {
-		request := &weirv1.UpdateLogRequest{Name: "payments", RetentionBytes: &retentionBytes}
+		request := &weirv1.UpdateLogRequest{Name: "payments", RetentionBytes: &retentionBytes, Confirm: true}
 		_, err := caller.Admin().UpdateLog(cluster.newAdminContext(timeout), request)
 		return err
 	}

@@ -95,7 +95,9 @@ type LogSettings struct {
 	// Discards the timestamps of Kafka producers, like message.timestamp.type=LogAppendTime. It needs cluster version 4.
 	KafkaLogAppendTime bool `protobuf:"varint,10,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3" json:"kafka_log_append_time,omitempty"`
 	// The zone whose replicas lead the log whenever one of them is healthy, or empty for any. It needs cluster version 4.
-	LeaderZone    string `protobuf:"bytes,11,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	LeaderZone string `protobuf:"bytes,11,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// Refuses the deletion of the log or its records, and a lower retention. It needs cluster version 4.
+	Protected     bool `protobuf:"varint,70,opt,name=protected,proto3" json:"protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,13 @@ func (x *LogSettings) GetLeaderZone() string {
 	return ""
 }
 
+func (x *LogSettings) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
+}
+
 // Log is a log's entry in the catalog.
 type Log struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -172,8 +181,10 @@ type Log struct {
 	Id           uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	ReplicaCount uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// The names of the nodes that host its replicas.
-	Nodes         []string     `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Settings      *LogSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Nodes    []string     `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Settings *LogSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Set with ListLogsRequest.include_sizes, if a replica answered. See DescribeLogResponse.
+	SizeBytes     *uint64 `protobuf:"varint,70,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +252,13 @@ func (x *Log) GetSettings() *LogSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Log) GetSizeBytes() uint64 {
+	if x != nil && x.SizeBytes != nil {
+		return *x.SizeBytes
+	}
+	return 0
 }
 
 // ReplicaStatus is the state of one replica.
@@ -1554,8 +1572,10 @@ type ListLogsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// 0 selects the default of 10,000.
-	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Also asks the nodes for the size of each log.
+	IncludeSizes  bool `protobuf:"varint,70,opt,name=include_sizes,json=includeSizes,proto3" json:"include_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1629,13 @@ func (x *ListLogsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListLogsRequest) GetIncludeSizes() bool {
+	if x != nil {
+		return x.IncludeSizes
+	}
+	return false
 }
 
 type ListLogsResponse struct {
@@ -1731,8 +1758,10 @@ type DescribeLogResponse struct {
 	MinHistoryCopies uint32 `protobuf:"varint,13,opt,name=min_history_copies,json=minHistoryCopies,proto3" json:"min_history_copies,omitempty"`
 	// The end of the records that are known to be in the object store.
 	UploadedOffset uint64 `protobuf:"varint,40,opt,name=uploaded_offset,json=uploadedOffset,proto3" json:"uploaded_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of one copy of the retained records.
+	SizeBytes     uint64 `protobuf:"varint,70,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeLogResponse) Reset() {
@@ -1863,6 +1892,13 @@ func (x *DescribeLogResponse) GetUploadedOffset() uint64 {
 	return 0
 }
 
+func (x *DescribeLogResponse) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type UpdateLogRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1870,19 +1906,21 @@ type UpdateLogRequest struct {
 	RetentionBytes      *uint64                `protobuf:"varint,3,opt,name=retention_bytes,json=retentionBytes,proto3,oneof" json:"retention_bytes,omitempty"`
 	RetentionMs         *uint64                `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	IdempotencyWindowMs *uint64                `protobuf:"varint,5,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3,oneof" json:"idempotency_window_ms,omitempty"`
-	// Permits a change that removes records at once or leaves the log with one replica. Without it, such a change
+	// Permits a change that lowers the retention or leaves the log with one replica. Without it, such a change
 	// fails with FAILED_PRECONDITION and a message that states the loss.
 	Confirm bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// States that no Kafka consumer without leader epochs still holds an offset from before the log's last forced
 	// recovery. Such clients can then fetch and commit again.
 	KafkaConsumersStopped bool `protobuf:"varint,7,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
 	// If not empty, the log must be partition 0 of this Kafka topic, and one change sets the LogSettings of all its
-	// partitions. It needs confirm, and permits no other change.
+	// partitions. It permits no other change.
 	KafkaTopic         string  `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
 	KafkaLogAppendTime *bool   `protobuf:"varint,20,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3,oneof" json:"kafka_log_append_time,omitempty"`
 	LeaderZone         *string `protobuf:"bytes,21,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Removing the protection needs the admin right on the whole cluster.
+	Protected     *bool `protobuf:"varint,70,opt,name=protected,proto3,oneof" json:"protected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateLogRequest) Reset() {
@@ -1983,6 +2021,13 @@ func (x *UpdateLogRequest) GetLeaderZone() string {
 		return *x.LeaderZone
 	}
 	return ""
+}
+
+func (x *UpdateLogRequest) GetProtected() bool {
+	if x != nil && x.Protected != nil {
+		return *x.Protected
+	}
+	return false
 }
 
 type UpdateLogResponse struct {
@@ -4615,7 +4660,9 @@ type Token struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Grants []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// That of CreateTokenRequest.
-	RateLimit     uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	RateLimit uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// When the token expires, or 0 for never.
+	ExpiryUnixMs  int64 `protobuf:"varint,70,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4671,12 +4718,21 @@ func (x *Token) GetRateLimit() uint32 {
 	return 0
 }
 
+func (x *Token) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Grants []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The appends and reads per second that each node serves for the token, or 0 for no limit. Further ones get BUSY.
-	RateLimit     uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	RateLimit uint32 `protobuf:"varint,3,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// The time after which the token expires, or 0 for never. It needs cluster version 4.
+	LifetimeMs    uint64 `protobuf:"varint,70,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4728,6 +4784,13 @@ func (x *CreateTokenRequest) GetGrants() []*Grant {
 func (x *CreateTokenRequest) GetRateLimit() uint32 {
 	if x != nil {
 		return x.RateLimit
+	}
+	return 0
+}
+
+func (x *CreateTokenRequest) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
 	}
 	return 0
 }
@@ -4951,7 +5014,7 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\xe1\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\xff\x01\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
@@ -4959,13 +5022,17 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15kafka_log_append_time\x18\n" +
 	" \x01(\bR\x12kafkaLogAppendTime\x12\x1f\n" +
 	"\vleader_zone\x18\v \x01(\tR\n" +
-	"leaderZone\"\x96\x01\n" +
+	"leaderZone\x12\x1c\n" +
+	"\tprotected\x18F \x01(\bR\tprotected\"\xc9\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xca\t\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\"\n" +
+	"\n" +
+	"size_bytes\x18F \x01(\x04H\x00R\tsizeBytes\x88\x01\x01B\r\n" +
+	"\v_size_bytes\"\xca\t\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -5098,17 +5165,18 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1f\n" +
 	"\vkafka_topic\x18\x04 \x01(\tR\n" +
 	"kafkaTopic\"\x13\n" +
-	"\x11DeleteLogResponse\"e\n" +
+	"\x11DeleteLogResponse\"\x8a\x01\n" +
 	"\x0fListLogsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\\\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12#\n" +
+	"\rinclude_sizes\x18F \x01(\bR\fincludeSizes\"\\\n" +
 	"\x10ListLogsResponse\x12 \n" +
 	"\x04logs\x18\x01 \x03(\v2\f.weir.v1.LogR\x04logs\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"(\n" +
 	"\x12DescribeLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x8a\x04\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa9\x04\n" +
 	"\x13DescribeLogResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -5125,7 +5193,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\x12\x1b\n" +
 	"\thas_spare\x18\f \x01(\bR\bhasSpare\x12,\n" +
 	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\x12'\n" +
-	"\x0fuploaded_offset\x18( \x01(\x04R\x0euploadedOffset\"\xab\x04\n" +
+	"\x0fuploaded_offset\x18( \x01(\x04R\x0euploadedOffset\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18F \x01(\x04R\tsizeBytes\"\xdc\x04\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -5138,13 +5208,16 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"kafkaTopic\x126\n" +
 	"\x15kafka_log_append_time\x18\x14 \x01(\bH\x04R\x12kafkaLogAppendTime\x88\x01\x01\x12$\n" +
 	"\vleader_zone\x18\x15 \x01(\tH\x05R\n" +
-	"leaderZone\x88\x01\x01B\x10\n" +
+	"leaderZone\x88\x01\x01\x12!\n" +
+	"\tprotected\x18F \x01(\bH\x06R\tprotected\x88\x01\x01B\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +
 	"\x16_idempotency_window_msB\x18\n" +
 	"\x16_kafka_log_append_timeB\x0e\n" +
-	"\f_leader_zone\"\x13\n" +
+	"\f_leader_zoneB\f\n" +
+	"\n" +
+	"_protected\"\x13\n" +
 	"\x11UpdateLogResponse\"\\\n" +
 	"\x12MoveReplicaRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1b\n" +
@@ -5339,17 +5412,20 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x05Grant\x12$\n" +
 	"\x05right\x18\x01 \x01(\x0e2\x0e.weir.v1.RightR\x05right\x12\x1d\n" +
 	"\n" +
-	"log_prefix\x18\x02 \x01(\tR\tlogPrefix\"b\n" +
+	"log_prefix\x18\x02 \x01(\tR\tlogPrefix\"\x88\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x03 \x01(\rR\trateLimit\"o\n" +
+	"rate_limit\x18\x03 \x01(\rR\trateLimit\x12$\n" +
+	"\x0eexpiry_unix_ms\x18F \x01(\x03R\fexpiryUnixMs\"\x90\x01\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x06grants\x18\x02 \x03(\v2\x0e.weir.v1.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x03 \x01(\rR\trateLimit\"-\n" +
+	"rate_limit\x18\x03 \x01(\rR\trateLimit\x12\x1f\n" +
+	"\vlifetime_ms\x18F \x01(\x04R\n" +
+	"lifetimeMs\"-\n" +
 	"\x13CreateTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\"\x13\n" +
 	"\x11ListTokensRequest\"<\n" +
@@ -5602,6 +5678,7 @@ func file_weir_v1_admin_proto_init() {
 	}
 	file_weir_v1_backup_proto_init()
 	file_weir_v1_log_proto_init()
+	file_weir_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}

@@ -34,6 +34,7 @@ type logFlags struct {
 	retentionAge      time.Duration
 	idempotencyWindow time.Duration
 	usesLogAppendTime bool
+	isProtected       bool
 	leaderZone        string
 }
 
@@ -46,6 +47,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 		"time for which the log remembers an idempotency key; 0 selects 24h")
 	flags.BoolVar(&f.usesLogAppendTime, "kafka-log-append-time", false,
 		"discard the timestamps of Kafka producers, so that consumers see the time of the append")
+	flags.BoolVar(&f.isProtected, "protected", false, "refuse the deletion of the log or its records, and a lower retention")
 	flags.StringVar(&f.leaderZone, "leader-zone", "", "zone whose replicas lead the log whenever one is healthy; empty for any")
 }
 
@@ -63,6 +65,7 @@ func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
 		IdempotencyWindowMs: roundUpToMilliseconds(f.idempotencyWindow),
 		KafkaLogAppendTime:  f.usesLogAppendTime,
 		LeaderZone:          f.leaderZone,
+		Protected:           f.isProtected,
 	}, nil
 }
 
@@ -124,9 +127,10 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 func newLogListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List logs", Args: cobra.NoArgs}
 	prefix := command.Flags().String("prefix", "", "list only names that start with this")
+	includesSizes := command.Flags().Bool("sizes", false, "also ask the nodes for the size of each log")
 	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		allPages := &weirv1.ListLogsResponse{}
-		for request := (&weirv1.ListLogsRequest{Prefix: *prefix}); ; {
+		for request := (&weirv1.ListLogsRequest{Prefix: *prefix, IncludeSizes: *includesSizes}); ; {
 			page, err := admin.ListLogs(ctx, request)
 			if err != nil {
 				return err
@@ -134,16 +138,24 @@ func newLogListCommand(options *globalOptions) *cobra.Command {
 			allPages.Logs = append(allPages.Logs, page.Logs...)
 			request.PageToken = page.NextPageToken
 			if request.PageToken == "" {
-				return options.printResult(command, allPages, func(text *textOutput) { addLogTable(text, allPages.Logs) })
+				return options.printResult(command, allPages, func(text *textOutput) { addLogTable(text, allPages.Logs, *includesSizes) })
 			}
 		}
 	})
 }
 
-func addLogTable(text *textOutput, logs []*weirv1.Log) {
-	text.addRow("LOG", "REPLICAS", "NODES")
+func addLogTable(text *textOutput, logs []*weirv1.Log, includesSizes bool) {
+	header := []any{"LOG", "REPLICAS", "NODES"}
+	if includesSizes {
+		header = append(header, "SIZE")
+	}
+	text.addRow(header...)
 	for _, log := range logs {
-		text.addRow(log.Name, log.ReplicaCount, strings.Join(log.Nodes, ","))
+		size := "unknown"
+		if log.SizeBytes != nil {
+			size = formatBytes(*log.SizeBytes)
+		}
+		text.addRow([]any{log.Name, log.ReplicaCount, strings.Join(log.Nodes, ","), size}[:len(header)]...)
 	}
 }
 
@@ -156,9 +168,10 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	areConsumersStopped := command.Flags().Bool("kafka-consumers-stopped", false,
 		"after a forced recovery, serve Kafka consumers without leader epochs again; stop all of them first")
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window",
-		"leader-zone", "kafka-log-append-time", "kafka-consumers-stopped")
+		"protected", "leader-zone", "kafka-log-append-time", "kafka-consumers-stopped")
 	isConfirmed := command.Flags().Bool("yes", false,
-		"confirm a change that removes records at once, or all redundancy")
+		"confirm a lower retention, or the removal of all redundancy")
+	isTopic := command.Flags().Bool("kafka-topic", false, "NAME is a Kafka topic: change the settings of all its partitions")
 	shouldWait := addWaitFlag(command)
 	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		settings, err := flags.buildSettings()
@@ -173,6 +186,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			RetentionMs:         getIfChanged(command, "retention-age", settings.RetentionMs),
 			IdempotencyWindowMs: getIfChanged(command, "idempotency-window", settings.IdempotencyWindowMs),
 			LeaderZone:          getIfChanged(command, "leader-zone", settings.LeaderZone),
+			Protected:           getIfChanged(command, "protected", settings.Protected),
 
 			KafkaLogAppendTime:    getIfChanged(command, "kafka-log-append-time", settings.KafkaLogAppendTime),
 			KafkaConsumersStopped: *areConsumersStopped,
@@ -182,7 +196,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		if _, err := admin.UpdateLog(ctx, request); err != nil {
+		if err := sendLogUpdate(ctx, admin, request, *isTopic); err != nil {
 			return err
 		}
 		if *shouldWait && request.ReplicaCount != nil {
@@ -192,6 +206,22 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 		}
 		return options.printMessage(command, map[string]string{"updated": request.Name}, "updated log %s", request.Name)
 	})
+}
+
+// sendLogUpdate updates the log request.Name or, if isTopic, the Kafka topic of that name.
+func sendLogUpdate(ctx context.Context, admin weirv1.AdminServiceClient, request *weirv1.UpdateLogRequest, isTopic bool) error {
+	if isTopic {
+		// Partition 0 is either TOPIC-0 or the log with the topic's own name.
+		request.KafkaTopic = request.Name
+		request.Name = catalog.FormatPartitionName(request.KafkaTopic, 0)
+		_, err := admin.UpdateLog(ctx, request)
+		request.Name = request.KafkaTopic
+		if weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return err
+		}
+	}
+	_, err := admin.UpdateLog(ctx, request)
+	return err
 }
 
 // getIfChanged returns a pointer to value if the user set the flag flagName, and otherwise nil.

@@ -30,6 +30,7 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	text.addRow("leader:", formatOptional(log.Leader))
 	text.addRow("first offset:", log.FirstOffset)
 	text.addRow("next offset:", log.NextOffset)
+	text.addRow("size:", formatBytes(log.SizeBytes))
 	text.addRow("spare voter:", formatYesOrNo(log.HasSpare))
 	text.addRow("history copies:", log.MinHistoryCopies)
 	if log.UploadedOffset > 0 {
@@ -46,6 +47,9 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	}
 	window := time.Duration(log.Settings.GetIdempotencyWindowMs()) * time.Millisecond
 	text.addRow("idempotency window:", cmp.Or(window, sequencer.DefaultKeyWindow))
+	if log.Settings.GetProtected() {
+		text.addRow("protected:", "yes")
+	}
 	if zone := log.Settings.GetLeaderZone(); zone != "" {
 		text.addRow("leader zone:", zone)
 	}

@@ -69,6 +69,9 @@ func computeSettingsChecksum(logs []*Log, version uint64) (checksum uint32) {
 		if settings := log.Settings; log.SettingsVersion == version {
 			checksum += crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %d",
 				log.ID, settings.RetentionBytes, settings.RetentionAge, settings.IdempotencyWindow))
+			if settings.IsProtected {
+				checksum += crc32.ChecksumIEEE(fmt.Appendf(nil, "%d protected", log.ID))
+			}
 		}
 	}
 	return checksum
@@ -78,6 +81,7 @@ func computeSettingsChecksum(logs []*Log, version uint64) (checksum uint32) {
 func (s Settings) raiseTo(other Settings) Settings {
 	s.RetentionBytes = chooseHigherLimit(s.RetentionBytes, other.RetentionBytes)
 	s.RetentionAge = chooseHigherLimit(s.RetentionAge, other.RetentionAge)
+	s.IsProtected = s.IsProtected || other.IsProtected
 	otherWindow := cmp.Or(other.IdempotencyWindow, replica.DefaultKeyWindow)
 	if otherWindow > cmp.Or(s.IdempotencyWindow, replica.DefaultKeyWindow) {
 		s.IdempotencyWindow = other.IdempotencyWindow

@@ -156,6 +156,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
 		UsesLogAppendTime:      l.Settings.UsesLogAppendTime,
+		IsProtected:            l.Settings.IsProtected,
 		LeaderZone:             l.Settings.LeaderZone,
 		Origin:                 l.Origin.toMessage(),
 	}
@@ -195,6 +196,7 @@ func parseLog(message *catalogv1.Log) Log {
 			RetentionAge:      time.Duration(message.RetentionAgeNanos),
 			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
 			UsesLogAppendTime: message.UsesLogAppendTime,
+			IsProtected:       message.IsProtected,
 			LeaderZone:        unique.Make(message.LeaderZone).Value(),
 		},
 	}
@@ -248,14 +250,16 @@ func (t Token) toMessage() *catalogv1.Token {
 	grants := convertAll(t.Grants, func(grant Grant) *catalogv1.Grant {
 		return &catalogv1.Grant{Right: string(grant.Right), Prefix: grant.Prefix}
 	})
-	return &catalogv1.Token{Name: t.Name, Hash: t.Hash, Grants: grants, RateLimit: t.RateLimit}
+	return &catalogv1.Token{Name: t.Name, Hash: t.Hash, Grants: grants, RateLimit: t.RateLimit, ExpiryUnixMs: t.ExpiryUnixMs}
 }
 
 func parseToken(message *catalogv1.Token) Token {
 	grants := convertAll(message.Grants, func(grant *catalogv1.Grant) Grant {
 		return Grant{Right: Right(grant.Right), Prefix: grant.Prefix}
 	})
-	return Token{Name: message.Name, Hash: message.Hash, Grants: grants, RateLimit: message.RateLimit}
+	return Token{
+		Name: message.Name, Hash: message.Hash, Grants: grants, RateLimit: message.RateLimit, ExpiryUnixMs: message.ExpiryUnixMs,
+	}
 }
 
 // convertAll returns nil if values is empty.

@@ -101,6 +101,8 @@ type Settings struct {
 	IdempotencyWindow time.Duration
 	// UsesLogAppendTime discards the timestamps of Kafka producers. It needs ids.ClusterVersion4.
 	UsesLogAppendTime bool
+	// IsProtected refuses a deletion and a lower retention; see State.CheckProtection. It needs ids.ClusterVersion4.
+	IsProtected bool
 	// LeaderZone, unless empty, is the Node.CanonicalZone in which the log's leader should be. It needs ids.ClusterVersion4.
 	LeaderZone string
 }
@@ -280,6 +282,13 @@ type Token struct {
 	Grants []Grant
 	// RateLimit, unless zero, is the appends and reads per second that each node serves. It needs ids.ClusterVersion4.
 	RateLimit uint32
+	// ExpiryUnixMs, unless zero, is the time from which the token is refused. It needs ids.ClusterVersion4.
+	ExpiryUnixMs int64
+}
+
+// IsExpired reports whether the token has expired at now.
+func (t *Token) IsExpired(now time.Time) bool {
+	return t.ExpiryUnixMs != 0 && now.UnixMilli() >= t.ExpiryUnixMs
 }
 
 // IsClusterAdmin reports whether the token has the admin right without a prefix.

@@ -98,6 +98,9 @@ func (c *Client) UpdateCatalogAs(
 		if err != nil || delta.IsEmpty() {
 			return state, err
 		}
+		if err := state.CheckProtection(&delta); err != nil {
+			return state, err
+		}
 		if committed, err := c.proposeDelta(ctx, state, tokenHash, delta); err != nil || committed {
 			return c.config.Cache.State(), err
 		}

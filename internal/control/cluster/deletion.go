@@ -99,6 +99,9 @@ func planDeletion(
 	switch {
 	case log.Deleting:
 		return catalog.Delta{PutTombstones: tombstones}, nil
+	case log.Settings.IsProtected:
+		// A topic that takes several marks must be refused before the first.
+		return catalog.Delta{}, log.CheckUnprotected("deletion")
 	case !isForced && log.MayHaveQuorumWithout(reachable):
 		return catalog.Delta{}, fmt.Errorf("%w: log %q was not deleted: %s",
 			catalog.ErrPrecondition, log.Name, describeUnconfirmed(state, &log, reachable))

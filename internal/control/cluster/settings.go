@@ -121,5 +121,6 @@ func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
 		IdempotencyWindowMs: uint64(settings.IdempotencyWindow.Milliseconds()),
 		KafkaLogAppendTime:  settings.UsesLogAppendTime,
 		LeaderZone:          settings.LeaderZone,
+		Protected:           settings.IsProtected,
 	}
 }

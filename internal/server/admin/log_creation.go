@@ -178,6 +178,9 @@ func placeLogs(
 	if err := state.RequireClusterVersion("kafka_log_append_time", ids.ClusterVersion4); err != nil && settings.UsesLogAppendTime {
 		return nil, err
 	}
+	if err := state.RequireClusterVersion("protected", ids.ClusterVersion4); err != nil && settings.IsProtected {
+		return nil, err
+	}
 	if err := checkLeaderZone(state, settings); err != nil {
 		return nil, err
 	}

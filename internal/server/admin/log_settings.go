@@ -47,6 +47,7 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 		RetentionAge:      time.Duration(settings.GetRetentionMs()) * time.Millisecond,
 		IdempotencyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
 		UsesLogAppendTime: settings.GetKafkaLogAppendTime(),
+		IsProtected:       settings.GetProtected(),
 		// A decoded string aliases the whole request, which the catalog must not retain.
 		LeaderZone: strings.Clone(strings.ToLower(settings.GetLeaderZone())),
 	}, nil
@@ -61,6 +62,7 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 		IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
 		KafkaLogAppendTime:  *cmp.Or(request.KafkaLogAppendTime, &current.KafkaLogAppendTime),
 		LeaderZone:          *cmp.Or(request.LeaderZone, &current.LeaderZone),
+		Protected:           *cmp.Or(request.Protected, &current.Protected),
 	})
 }
 
@@ -79,7 +81,7 @@ func collectNamedLimits(request *weirv1.UpdateLogRequest) (named sequencer.Limit
 
 // namesSettings reports whether request sets a field of catalog.Settings.
 func namesSettings(request *weirv1.UpdateLogRequest) bool {
-	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil || request.LeaderZone != nil
+	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil || request.LeaderZone != nil || request.Protected != nil
 }
 
 // changeSettings gives log, which is to be committed on state, the settings that request names.
@@ -122,6 +124,7 @@ func describeSettings(settings catalog.Settings, inherited sequencer.LimitSet, r
 	described := convertLimits(limits)
 	described.KafkaLogAppendTime = settings.UsesLogAppendTime
 	described.LeaderZone = settings.LeaderZone
+	described.Protected = settings.IsProtected
 	return described
 }
 

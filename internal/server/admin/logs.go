@@ -123,6 +123,10 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 		logs = logs[:pageSize]
 		response.NextPageToken = logs[pageSize-1].Name
 	}
+	var surveyed *survey
+	if request.IncludeSizes {
+		surveyed = s.surveyLogs(ctx, state, logs)
+	}
 	for _, log := range logs {
 		entry := &weirv1.Log{
 			Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount),
@@ -131,9 +135,19 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 		for _, voter := range log.Voters {
 			entry.Nodes = append(entry.Nodes, state.NodeName(voter.Node()))
 		}
+		if surveyed != nil {
+			if newest := surveyed.viewLog(log).newest; newest != nil {
+				entry.SizeBytes = new(computeLogSize(newest))
+			}
+		}
 		response.Logs = append(response.Logs, entry)
 	}
 	return response, nil
+}
+
+// computeLogSize returns the size of the records that replica retains or has yet to apply, or 0 for nil.
+func computeLogSize(replica *weirv1.ReplicaStatus) uint64 {
+	return replica.GetStoredBytes() + replica.GetCommittedBytes() - min(replica.GetAppliedBytes(), replica.GetCommittedBytes())
 }
 
 // readCatalogEntry is resolveLog for a caller that accepts an outdated entry.
@@ -169,6 +183,7 @@ func (s *Service) DescribeLog(
 		Leader:   view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
 		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
 		UploadedOffset: view.newest.GetUploadedOffset(), HasSpare: view.hasSpare(), MinHistoryCopies: view.countHistoryCopies(),
+		SizeBytes: computeLogSize(view.newest),
 	}
 	if !local.isConfirmed {
 		response.CatalogUnconfirmed = true

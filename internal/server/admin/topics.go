@@ -62,9 +62,8 @@ func checkCommitDeadline(ctx context.Context) error {
 
 // updateTopic changes all partitions of request.KafkaTopic in one delta, so that it misses none that is added meanwhile.
 func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequest) error {
-	if !request.Confirm || request.ReplicaCount != nil || request.KafkaConsumersStopped {
-		return fmt.Errorf("%w: kafka_topic needs confirm, and excludes replica_count and kafka_consumers_stopped",
-			catalog.ErrInvalidArgument)
+	if request.ReplicaCount != nil || request.KafkaConsumersStopped {
+		return fmt.Errorf("%w: kafka_topic excludes replica_count and kafka_consumers_stopped", catalog.ErrInvalidArgument)
 	}
 	var logs []*catalog.Log
 	err := s.updateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, err error) {
@@ -83,6 +82,13 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 		}
 		if err := security.CheckAdminRight(ctx, logs); err != nil || delta.IsEmpty() {
 			return delta, err
+		}
+		for index := range delta.PutLogs {
+			if changed := &delta.PutLogs[index]; !request.Confirm {
+				if err := s.checkLosslessUpdate(ctx, state, state.Log(changed.ID), changed); err != nil {
+					return delta, err
+				}
+			}
 		}
 		return delta, checkCommitDeadline(ctx)
 	})

@@ -15,7 +15,7 @@ func TestIdleLogExpiresAcrossLeaderChanges(t *testing.T) {
 	const idleLog, age = "idle", 20 * time.Second
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.CreateLogs(3, idleLog)
-		update := &weirv1.UpdateLogRequest{Name: idleLog, RetentionMs: new(uint64(age.Milliseconds()))}
+		update := &weirv1.UpdateLogRequest{Name: idleLog, RetentionMs: new(uint64(age.Milliseconds())), Confirm: true}
 		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), update)
 		require.NoError(t, err)
 		f.appendRepeatedly(idleLog, 2, smallValueBytes)

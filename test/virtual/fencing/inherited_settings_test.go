@@ -105,7 +105,7 @@ func TestUpdateAfterACatalogRecoveryLowersOnlyTheLimitsThatItNames(t *testing.T)
 	runWithLostRaise(t, func(t *testing.T, f fixture, survivor *virtual.Node) {
 		for _, request := range []*weirv1.UpdateLogRequest{
 			{Name: testLog, IdempotencyWindowMs: new(uint64(10_000))},
-			{Name: testLog, RetentionBytes: new(uint64(1 << 30))},
+			{Name: testLog, RetentionBytes: new(uint64(1 << 30)), Confirm: true},
 			{Name: testLog, KafkaLogAppendTime: new(true)},
 		} {
 			_, err := survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
@@ -128,6 +128,9 @@ func TestUpdateBelowTheLogsOwnRetentionNeedsConfirmation(t *testing.T) {
 		_, err := survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
 		require.ErrorContains(t, err, "of its 2 records")
 		request.RetentionMs = new(uint64(time.Hour.Milliseconds()))
+		_, err = survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.ErrorContains(t, err, "removes no record yet")
+		request.Confirm = true
 		_, err = survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
 		require.NoError(t, err)
 		f.requireValues(testLog, "shared", "later")

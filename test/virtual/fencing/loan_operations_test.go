@@ -83,7 +83,7 @@ func TestSettingsAreConfirmedDuringALoan(t *testing.T) {
 		// The two absent replicas are a majority of the home voters, but not of the present ones.
 		f.replicas[1].Kill()
 		time.Sleep(5 * time.Second)
-		request := &weirv1.UpdateLogRequest{Name: lentLog, RetentionBytes: new(uint64(1 << 30))}
+		request := &weirv1.UpdateLogRequest{Name: lentLog, RetentionBytes: new(uint64(1 << 30)), Confirm: true}
 		_, err := f.replicas[0].Admin.UpdateLog(t.Context(), request)
 		require.NoError(t, err)
 	})

@@ -38,7 +38,7 @@ func TestLoweredRetentionAgeNeedsConfirmationAfterAClockStep(t *testing.T) {
 		require.ErrorContains(t, err, "removes about 2 of its 2 records")
 		request.RetentionMs = new(uint64(60_000))
 		_, err = f.Admin().UpdateLog(t.Context(), request)
-		require.NoError(t, err)
+		require.ErrorContains(t, err, "removes no record yet")
 	})
 }
 

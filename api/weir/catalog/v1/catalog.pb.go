@@ -526,6 +526,8 @@ type Log struct {
 	// Set from cluster version 4 on.
 	LeaderZone string `protobuf:"bytes,31,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
 	// Set from cluster version 4 on.
+	IsProtected bool `protobuf:"varint,70,opt,name=is_protected,json=isProtected,proto3" json:"is_protected,omitempty"`
+	// Set from cluster version 4 on.
 	FirstOffset uint64 `protobuf:"varint,20,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	// Set from cluster version 4 on, during a loan.
 	HomeVoters    []uint64 `protobuf:"varint,21,rep,packed,name=home_voters,json=homeVoters,proto3" json:"home_voters,omitempty"`
@@ -706,6 +708,13 @@ func (x *Log) GetLeaderZone() string {
 		return x.LeaderZone
 	}
 	return ""
+}
+
+func (x *Log) GetIsProtected() bool {
+	if x != nil {
+		return x.IsProtected
+	}
+	return false
 }
 
 func (x *Log) GetFirstOffset() uint64 {
@@ -1134,7 +1143,9 @@ type Token struct {
 	Hash   string                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Grants []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// From cluster version 4.
-	RateLimit     uint32 `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	RateLimit uint32 `protobuf:"varint,4,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"`
+	// From cluster version 4.
+	ExpiryUnixMs  int64 `protobuf:"varint,70,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1204,13 @@ func (x *Token) GetGrants() []*Grant {
 func (x *Token) GetRateLimit() uint32 {
 	if x != nil {
 		return x.RateLimit
+	}
+	return 0
+}
+
+func (x *Token) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
 	}
 	return 0
 }
@@ -1311,7 +1329,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xba\a\n" +
+	" \x01(\tR\fkafkaAddress\"\xdd\a\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1338,6 +1356,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12\x1f\n" +
 	"\vleader_zone\x18\x1f \x01(\tR\n" +
 	"leaderZone\x12!\n" +
+	"\fis_protected\x18F \x01(\bR\visProtected\x12!\n" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vhome_voters\x18\x15 \x03(\x04R\n" +
 	"homeVoters\x12%\n" +
@@ -1375,13 +1394,14 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"D\n" +
 	"\vDeletedName\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
-	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"~\n" +
+	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"\xa4\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12.\n" +
 	"\x06grants\x18\x03 \x03(\v2\x16.weir.catalog.v1.GrantR\x06grants\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x04 \x01(\rR\trateLimit\"5\n" +
+	"rate_limit\x18\x04 \x01(\rR\trateLimit\x12$\n" +
+	"\x0eexpiry_unix_ms\x18F \x01(\x03R\fexpiryUnixMs\"5\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05right\x18\x01 \x01(\tR\x05right\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefixB9Z7github.com/saltmarsh/weir/api/weir/catalog/v1;catalogv1b\x06proto3"
