@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/forward"
@@ -22,7 +21,7 @@ func (s *logService) SetCursor(
 		if err := s.checkOffsetLog(log, &request.Offset); err != nil {
 			return nil, err
 		}
-		nextToken, err := updateCursor(ctx, localNode, node.CursorUpdate{
+		nextToken, err := s.updateCursor(ctx, localNode, node.CursorUpdate{
 			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
 			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,
 		})
@@ -42,15 +41,15 @@ func (s *logService) DeleteCursor(
 		update := node.CursorUpdate{
 			Log: log, Name: request.Name, FencingToken: request.FencingToken, Producer: request.Producer,
 		}
-		_, err := updateCursor(ctx, localNode, update)
+		_, err := s.updateCursor(ctx, localNode, update)
 		return &weirv1.DeleteCursorResponse{}, err
 	}
 	call := newLeaderCall(s, weirv1.LogServiceClient.DeleteCursor, request, callLocal)
 	return runCursorUpdate(ctx, s, call, &request.FencingToken)
 }
 
-func updateCursor(ctx context.Context, localNode Node, update node.CursorUpdate) (nextToken uint64, err error) {
-	if err := catalog.ValidateName("cursor", update.Name); err != nil {
+func (s *logService) updateCursor(ctx context.Context, localNode Node, update node.CursorUpdate) (nextToken uint64, err error) {
+	if err := s.cluster.Catalog().CheckCursorName("cursor", update.Name); err != nil {
 		return 0, err
 	}
 	return localNode.UpdateCursor(ctx, update)

@@ -101,7 +101,7 @@ func (s *logService) resolveLog(ctx context.Context, name string) (Node, *catalo
 	if log := s.cluster.Catalog().LogByName(name); log != nil && !catalog.IsInternalLog(name) {
 		return localNode, log, nil
 	}
-	if err := catalog.ValidateName("log", name); err != nil {
+	if err := catalog.ValidateLogName("log", name); err != nil {
 		return nil, nil, err
 	}
 	log, err := s.cluster.ResolveLog(ctx, name)
@@ -126,7 +126,7 @@ func (s *logService) synchronizeRoutes(ctx context.Context, names []string) erro
 	ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
 	defer cancel()
 	for _, name := range names {
-		if s.cluster.Catalog().LogByName(name) != nil || catalog.ValidateName("log", name) != nil ||
+		if s.cluster.Catalog().LogByName(name) != nil || catalog.ValidateLogName("log", name) != nil ||
 			caller.CheckAnyRight(name) != nil {
 			continue
 		}
@@ -159,7 +159,7 @@ func (s *logService) GetRoutes(
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
 			fillRoute(route, state, localNode, log)
-		} else if err := catalog.ValidateName("log", name); err != nil {
+		} else if err := catalog.ValidateLogName("log", name); err != nil {
 			route.Error = convertError(state, err)
 		} else if synchronizeError != nil {
 			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
@@ -71,6 +72,8 @@ type Settings struct {
 	FaultInjection         bool
 	LogLevel               slog.Level
 	ObjectStore            ObjectStore
+	// KafkaAutomaticPartitions is kafka.Config.AutomaticPartitionCount.
+	KafkaAutomaticPartitions int
 }
 
 // NewFlagSet returns the flags that set n, and sets n to the defaults.
@@ -123,6 +126,8 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false,
 		"slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
 	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
+	flags.IntVar(&s.KafkaAutomaticPartitions, "kafka-auto-create-partitions", 0,
+		"partitions of a topic that a Kafka client creates by using its name (0: none is created)")
 	s.ObjectStore.addFlags(flags)
 	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
 		"lowest `level` of diagnostic messages: debug, info, warn or error")
@@ -158,6 +163,10 @@ func (s *Settings) Validate() error {
 	}
 	if s.LendAfter <= 0 {
 		errs = append(errs, fmt.Errorf("lend-after=%v must be positive", s.LendAfter))
+	}
+	if s.KafkaAutomaticPartitions < 0 || s.KafkaAutomaticPartitions > catalog.MaxLogsPerDelta {
+		errs = append(errs, fmt.Errorf("kafka-auto-create-partitions=%d must be between 0 and %d",
+			s.KafkaAutomaticPartitions, catalog.MaxLogsPerDelta))
 	}
 	errs = append(errs, s.ObjectStore.validate())
 	if s.RepairAfter <= 0 {

@@ -329,6 +329,8 @@ func newKafkaServer(settings config.Node, member *cluster.Cluster, gateway *serv
 		MaxAppendBytes: int(settings.MaxAppendBytes),
 		BufferBytes:    budget.GatewayDecodedRequests.ComputeBytes(int64(settings.MemoryLimit)),
 		GroupBytes:     budget.ConsumerGroups.ComputeBytes(int64(settings.MemoryLimit)),
+
+		AutomaticPartitionCount: settings.KafkaAutomaticPartitions,
 	}
 	if certificates != nil {
 		kafkaConfig.TLS = certificates.NewHTTPConfig()

@@ -77,12 +77,12 @@ func TestReplicaIDsAreNeverReused(t *testing.T) {
 
 func TestValidateName(t *testing.T) {
 	for _, name := range []string{"a", "Merchant-7.eu_west", strings.Repeat("x", MaxNameLength)} {
-		require.NoError(t, ValidateName("log", name))
+		require.NoError(t, ValidateName("node", name))
 	}
 	for _, name := range []string{
 		"", "../x", "a/b", "a b", "a\n", ".hidden", "-flag", CatalogLogName, "é", strings.Repeat("x", MaxNameLength+1),
 	} {
-		require.ErrorIs(t, ValidateName("log", name), ErrInvalidArgument, "name=%q", name)
+		require.ErrorIs(t, ValidateName("node", name), ErrInvalidArgument, "name=%q", name)
 	}
 }
 
@@ -90,7 +90,7 @@ func TestLargestDeltaFitsInAnAppend(t *testing.T) {
 	var delta Delta
 	for i := range MaxLogsPerDelta {
 		log := NewLog(ids.LogID(1_000_000+i), strings.Repeat("x",
-			MaxNameLength), []ids.NodeID{9001, 9002, 9003, 9004, 9005})
+			MaxLogNameLength), []ids.NodeID{9001, 9002, 9003, 9004, 9005})
 		log.Settings = Settings{RetentionBytes: 1 << 50, RetentionAge: 1 << 60, IdempotencyWindow: 1 << 60}
 		delta.PutLogs = append(delta.PutLogs, log.StartMove([]ids.NodeID{9006, 9007, 9008, 9009, 9010}))
 	}

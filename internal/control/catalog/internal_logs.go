@@ -6,11 +6,17 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// InternalLogPrefix starts the names of the logs that the nodes keep for themselves. ValidateName refuses it.
-const InternalLogPrefix = "_"
+// GroupLogPrefix starts the names of the logs of Kafka's consumer groups.
+const GroupLogPrefix = "_kafka-groups-"
 
-// IsInternalLog reports whether clients must not read or write the log with the given name.
-func IsInternalLog(name string) bool { return strings.HasPrefix(name, InternalLogPrefix) }
+// InternalLogPrefix is reserved for further logs that the nodes keep for themselves.
+const InternalLogPrefix = "_weir-"
+
+// IsInternalLog reports whether clients must not read or write the log with the given name. ValidateLogName refuses it.
+func IsInternalLog(name string) bool {
+	return strings.HasPrefix(name, "_") &&
+		(name == CatalogLogName || strings.HasPrefix(name, GroupLogPrefix) || strings.HasPrefix(name, InternalLogPrefix))
+}
 
 // IsReservedLogID reports whether id is 0, the catalog's or that of an internal log.
 func (s *State) IsReservedLogID(id ids.LogID) bool {

@@ -107,7 +107,7 @@ func (s *State) FindLog(name string) (*Log, error) {
 	if log := s.LogByName(name); log != nil {
 		return log, nil
 	}
-	if err := ValidateName("log", name); err != nil {
+	if err := ValidateLogName("log", name); err != nil {
 		return nil, err
 	}
 	return nil, fmt.Errorf("%w: %q", ErrLogNotFound, name)

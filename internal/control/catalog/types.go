@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,24 +25,6 @@ var (
 
 // CatalogLogName is the name under which the catalog's own log is reported. No user log can have it.
 const CatalogLogName = "_catalog"
-
-// MaxNameLength is the length limit of log, node, zone and token names, in bytes.
-const MaxNameLength = 200
-
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
-
-// ValidateName checks a name of the given kind, such as "log" or "node".
-func ValidateName(kind, name string) error {
-	if len(name) > MaxNameLength {
-		return fmt.Errorf("%w: %s name has %d bytes, the limit is %d",
-			ErrInvalidArgument, kind, len(name), MaxNameLength)
-	}
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%w: %s name %q must start with a letter or digit and contain only letters, digits, '.', '_' and '-'",
-			ErrInvalidArgument, kind, name)
-	}
-	return nil
-}
 
 // ValidateReplicaCount checks a log's replica count.
 func ValidateReplicaCount(replicaCount int) error {

@@ -226,7 +226,7 @@ func (c *Cluster) ResolveLog(ctx context.Context, name string) (*catalog.Log, er
 	if log := c.Catalog().LogByName(name); log != nil {
 		return log, nil
 	}
-	if err := catalog.ValidateName("log", name); err != nil {
+	if err := catalog.ValidateLogName("log", name); err != nil {
 		return nil, err
 	}
 	state, err := c.SyncCatalog(ctx)

@@ -140,7 +140,7 @@ func validateLogNames(names []string) error {
 			catalog.ErrInvalidArgument, len(names), maxNamesPerCreate)
 	}
 	for _, name := range names {
-		if err := catalog.ValidateName("log", name); err != nil {
+		if err := catalog.ValidateLogName("log", name); err != nil {
 			return err
 		}
 	}
@@ -159,6 +159,9 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 			return nil, fmt.Errorf("log %q %w", name, catalog.ErrAlreadyExists)
 		}
 		if state.LogByName(name) == nil && !seen[name] {
+			if err := state.CheckNewLogName("log", name); err != nil && !catalog.IsInternalLog(name) {
+				return nil, err
+			}
 			if err := state.CheckNameReuse(name); err != nil {
 				return nil, err
 			}

@@ -76,7 +76,7 @@ func (s *Service) validateRestore(request *weirv1.RestoreRequest) error {
 		return fmt.Errorf("%w: the nodes read the backup themselves, and node %s has --object-store-endpoint=%q; start all with that of the backup",
 			catalog.ErrPrecondition, s.cluster.Name(), s.Backup.Endpoint())
 	case request.Log != "":
-		return cmp.Or(catalog.ValidateName("log", request.Log), catalog.ValidateName("log", cmp.Or(request.NewName, request.Log)))
+		return cmp.Or(catalog.ValidateLogName("log", request.Log), catalog.ValidateLogName("log", cmp.Or(request.NewName, request.Log)))
 	}
 	return nil
 }

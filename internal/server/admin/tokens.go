@@ -29,7 +29,7 @@ func generateToken(name string, grants []catalog.Grant) (token catalog.Token, se
 	return catalog.Token{Name: name, Hash: catalog.HashSecret(secret), Grants: grants}, secret
 }
 
-func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
+func parseGrants(state *catalog.State, requested []*weirv1.Grant) ([]catalog.Grant, error) {
 	if len(requested) == 0 || len(requested) > maxGrantsPerToken {
 		return nil, fmt.Errorf("%w: %d grants, expected 1 to %d",
 			catalog.ErrInvalidArgument, len(requested), maxGrantsPerToken)
@@ -44,7 +44,7 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix",
 				catalog.ErrInvalidArgument)
 		}
-		if err := catalog.ValidateName("log prefix", grant.LogPrefix); err != nil && grant.LogPrefix != "" {
+		if err := state.CheckNewLogName("log prefix", grant.LogPrefix); err != nil && grant.LogPrefix != "" {
 			return nil, err
 		}
 		grants[i] = catalog.Grant{Right: rights[grant.Right], Prefix: grant.LogPrefix}
@@ -56,7 +56,7 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 func (s *Service) CreateToken(
 	ctx context.Context, request *weirv1.CreateTokenRequest,
 ) (*weirv1.CreateTokenResponse, error) {
-	grants, err := parseGrants(request.Grants)
+	grants, err := parseGrants(s.cluster.Catalog(), request.Grants)
 	if err == nil {
 		err = catalog.ValidateName("token", request.Name)
 	}

@@ -84,6 +84,10 @@ func (s *Server) countUnnamedPartitions(sender *call, request kmsg.Request) (que
 			}
 		}
 		return s.admission.namedTopics, count
+	case *kmsg.DescribeLogDirsRequest:
+		if request.Topics == nil {
+			return s.admission.allTopics, s.config.Cluster.Catalog().CountReplicasOn(s.config.Cluster.NodeID())
+		}
 	case *kmsg.OffsetFetchRequest:
 		if request.Topics == nil {
 			return s.admission.allOffsets, s.groups.CountOffsetPartitions(sender.describeGroupClient(), request.Group)

@@ -27,7 +27,7 @@ func newAPI[Request kmsg.Request, Response kmsg.Response](
 	return api{minVersion: minVersion, maxVersion: maxVersion, handle: handleAny}
 }
 
-// apis has every request that the server supports. Clients report any other as unsupported without sending it.
+// apis has every request that the server answers. Clients report any other as unsupported without sending it.
 var apis = map[kmsg.Key]api{
 	kmsg.ApiVersions:      {maxVersion: 4},
 	kmsg.SASLHandshake:    {maxVersion: 1},
@@ -37,7 +37,7 @@ var apis = map[kmsg.Key]api{
 
 	kmsg.InitProducerID:       newAPI(0, 5, (*Server).initProducerID),
 	kmsg.Fetch:                newAPI(4, 13, (*Server).fetchRecords),
-	kmsg.ListOffsets:          newAPI(1, 6, (*Server).listOffsets),
+	kmsg.ListOffsets:          newAPI(1, 7, (*Server).listOffsets),
 	kmsg.OffsetForLeaderEpoch: newAPI(2, 4, (*Server).findEpochOffsets),
 	kmsg.Metadata:             newAPI(0, 12, (*Server).getMetadata),
 
@@ -46,6 +46,10 @@ var apis = map[kmsg.Key]api{
 	kmsg.DeleteTopics:            newAPI(0, 6, (*Server).deleteTopics),
 	kmsg.DescribeConfigs:         newAPI(0, 4, (*Server).describeConfigs),
 	kmsg.IncrementalAlterConfigs: newAPI(0, 1, (*Server).alterConfigs),
+	kmsg.DescribeLogDirs:         newAPI(0, 3, (*Server).describeLogDirectories),
+
+	kmsg.ConsumerGroupHeartbeat: newAPI(0, 1, (*Server).refuseGroupHeartbeat),
+	kmsg.DescribeACLs:           newAPI(0, 3, (*Server).refuseACLs),
 
 	kmsg.FindCoordinator: newAPI(0, 4, (*Server).findCoordinators),
 	kmsg.JoinGroup:       newGroupAPI(0, 9, (*group.Service).JoinGroup),

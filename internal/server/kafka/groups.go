@@ -51,7 +51,7 @@ func (s *Server) findCoordinators(
 ) *kmsg.FindCoordinatorResponse {
 	const firstBatchedVersion = 4
 	if request.Version < firstBatchedVersion {
-		found := s.findCoordinator(ctx, sender, request.CoordinatorType, request.CoordinatorKey)
+		found := s.findCoordinator(ctx, sender, request, request.CoordinatorKey)
 		return &kmsg.FindCoordinatorResponse{
 			ErrorCode: found.ErrorCode, ErrorMessage: found.ErrorMessage,
 			NodeID: found.NodeID, Host: found.Host, Port: found.Port,
@@ -62,18 +62,18 @@ func (s *Server) findCoordinators(
 	response := &kmsg.FindCoordinatorResponse{}
 	for _, key := range request.CoordinatorKeys {
 		response.Coordinators = append(response.Coordinators,
-			s.findCoordinator(ctx, sender, request.CoordinatorType, key))
+			s.findCoordinator(ctx, sender, request, key))
 	}
 	return response
 }
 
 func (s *Server) findCoordinator(
-	ctx context.Context, sender *call, keyType int8, key string,
+	ctx context.Context, sender *call, request *kmsg.FindCoordinatorRequest, key string,
 ) kmsg.FindCoordinatorResponseCoordinator {
-	coordinator, err := s.findCoordinatorNode(ctx, sender, keyType, key)
+	coordinator, err := s.findCoordinatorNode(ctx, sender, request, key)
 	if err != nil {
 		return kmsg.FindCoordinatorResponseCoordinator{
-			Key: key, NodeID: -1, Port: -1, ErrorCode: group.GetErrorCode(err), ErrorMessage: new(err.Error()),
+			Key: key, NodeID: -1, Port: -1, ErrorCode: group.GetErrorCode(err), ErrorMessage: describeError(err),
 		}
 	}
 	broker := describeBroker(coordinator)
@@ -83,11 +83,11 @@ func (s *Server) findCoordinator(
 }
 
 func (s *Server) findCoordinatorNode(
-	ctx context.Context, sender *call, keyType int8, key string,
+	ctx context.Context, sender *call, request *kmsg.FindCoordinatorRequest, key string,
 ) (*catalog.Node, error) {
 	const groupKeyType = 0
-	if keyType != groupKeyType {
-		return nil, fmt.Errorf("weir has no transactions or share groups: %w", kerr.UnsupportedVersion)
+	if request.CoordinatorType != groupKeyType {
+		return nil, s.refuseCoordinator(sender, request.Version, request.CoordinatorType)
 	}
 	id, err := s.groups.FindCoordinator(ctx, sender.describeGroupClient(), key)
 	if err != nil {

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -27,26 +28,10 @@ const (
 	briefCoordinatorTimeout = 25 * time.Millisecond
 )
 
-// getMetadata never creates a topic.
 func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.MetadataRequest) *kmsg.MetadataResponse {
-	state := s.config.Cluster.Catalog()
 	response := kmsg.NewPtrMetadataResponse()
-	response.Topics = sender.selectTopics(state, request)
-	isUnknown := func(topic kmsg.MetadataResponseTopic) bool {
-		return topic.ErrorCode == kerr.UnknownTopicOrPartition.Code || topic.ErrorCode == kerr.UnknownTopicID.Code
-	}
-	if slices.ContainsFunc(response.Topics, isUnknown) {
-		syncCtx, cancel := context.WithTimeout(ctx, synchronizeTimeout)
-		defer cancel()
-		var catalogErr error
-		state, catalogErr = s.fetchLatestCatalog(syncCtx)
-		response.Topics = sender.selectTopics(state, request)
-		for index, topic := range response.Topics {
-			if catalogErr != nil && isUnknown(topic) {
-				response.Topics[index].ErrorCode = kerr.LeaderNotAvailable.Code // The topic may exist.
-			}
-		}
-	}
+	var state *catalog.State
+	state, response.Topics = s.resolveTopics(ctx, sender, request)
 	partitions := make([][]*catalog.Log, len(response.Topics))
 	for index, topic := range response.Topics {
 		if topic.ErrorCode == 0 {
@@ -77,6 +62,42 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	response.ClusterID = &state.ClusterID
 	response.ControllerID = int32(s.config.Cluster.NodeID()) // Any node serves administrative requests.
 	return response
+}
+
+// resolveTopics is selectTopics in a catalog that is current if it lacks a topic, and after any automatic creation.
+func (s *Server) resolveTopics(
+	ctx context.Context, sender *call, request *kmsg.MetadataRequest,
+) (*catalog.State, []kmsg.MetadataResponseTopic) {
+	state := s.config.Cluster.Catalog()
+	topics := sender.selectTopics(state, request)
+	if !slices.ContainsFunc(topics, isUnknownTopic) {
+		return state, topics
+	}
+	syncCtx, cancel := context.WithTimeout(ctx, synchronizeTimeout)
+	defer cancel()
+	state, catalogErr := s.fetchLatestCatalog(syncCtx)
+	topics = sender.selectTopics(state, request)
+	for index, topic := range topics {
+		if catalogErr != nil && isUnknownTopic(topic) {
+			topics[index].ErrorCode = kerr.LeaderNotAvailable.Code // The topic may exist.
+		}
+	}
+	errorCodes := s.createUnknownTopics(ctx, sender, request, topics)
+	if len(errorCodes) == 0 {
+		return state, topics
+	}
+	state = s.config.Cluster.Catalog()
+	topics = sender.selectTopics(state, request)
+	for index, topic := range topics {
+		if topic.ErrorCode == kerr.UnknownTopicOrPartition.Code {
+			topics[index].ErrorCode = cmp.Or(errorCodes[*topic.Topic], topic.ErrorCode)
+		}
+	}
+	return state, topics
+}
+
+func isUnknownTopic(topic kmsg.MetadataResponseTopic) bool {
+	return topic.ErrorCode == kerr.UnknownTopicOrPartition.Code || topic.ErrorCode == kerr.UnknownTopicID.Code
 }
 
 // findPossibleCoordinators returns a superset of the suspected nodes that lead a group log. It includes every replica of a

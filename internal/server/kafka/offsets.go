@@ -10,11 +10,12 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
 const (
-	latestTimestamp, earliestTimestamp = -1, -2
+	latestTimestamp, earliestTimestamp, maxTimestamp = -1, -2, -3
 	// maxConcurrentCalls is the number of partitions of one request that wait for other nodes at a time.
 	maxConcurrentCalls = 32
 )
@@ -80,9 +81,9 @@ func (s *Server) listOffsets(
 func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timestamp int64,
 	target *kmsg.ListOffsetsResponseTopicPartition,
 ) error {
-	if timestamp >= 0 {
-		match, err := localNode.FindEventTime(ctx, log, timestamp)
-		if match != nil {
+	if timestamp >= 0 || timestamp == maxTimestamp {
+		match, err := findRecordByTime(ctx, localNode, log, timestamp)
+		if match != nil && err == nil {
 			target.Offset = int64(match.Offset)
 			target.Timestamp = match.EventTime()
 		}
@@ -100,4 +101,24 @@ func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timest
 		return kerr.UnsupportedVersion
 	}
 	return nil
+}
+
+// findRecordByTime returns the first record with at least timestamp or, for maxTimestamp, with the highest one.
+func findRecordByTime(ctx context.Context, localNode *node.Node, log ids.LogID, timestamp int64) (*record.Stored, error) {
+	highest, err := localNode.FindEventTime(ctx, log, max(timestamp, 0))
+	if timestamp != maxTimestamp {
+		return highest, err
+	}
+	// This bisection takes at most 63 searches. No record had a timestamp above upperBound at some time during the call.
+	for upperBound := int64(math.MaxInt64); err == nil && highest != nil && highest.EventTime() < upperBound; {
+		middle := upperBound - (upperBound-highest.EventTime())/2
+		var match *record.Stored
+		match, err = localNode.FindEventTime(ctx, log, middle)
+		if match != nil {
+			highest = match
+		} else {
+			upperBound = middle - 1
+		}
+	}
+	return highest, err
 }

@@ -44,7 +44,14 @@ func resolvePartition(
 }
 
 func validateTopicName(topic string) error {
-	if err := catalog.ValidateName("topic", topic); err != nil {
+	if len(topic) > maxTopicNameBytes {
+		return fmt.Errorf("topic name has %d bytes, the limit is %d: %w", len(topic), maxTopicNameBytes, kerr.InvalidTopicException)
+	}
+	return convertNameError(catalog.ValidateLogName("topic", topic))
+}
+
+func convertNameError(err error) error {
+	if err != nil {
 		return fmt.Errorf("%w: %w", err, kerr.InvalidTopicException)
 	}
 	return nil

@@ -27,8 +27,6 @@ const (
 	maxSubmittedAppends = 256
 )
 
-var errTransaction = fmt.Errorf("weir does not support transactions: %w", kerr.UnsupportedVersion)
-
 // produceCall is a Produce request in progress. It is the node.AppendSink of its appends, whose request IDs are indexes
 // of partitions.
 type produceCall struct {

@@ -29,9 +29,10 @@ func (s *producerIDSource) createID(localNode ids.NodeID) int64 {
 
 // initProducerID answers an idempotent producer that asks for a new epoch with a new ID, as Kafka does.
 func (s *Server) initProducerID(
-	_ context.Context, _ *call, request *kmsg.InitProducerIDRequest,
+	_ context.Context, sender *call, request *kmsg.InitProducerIDRequest,
 ) *kmsg.InitProducerIDResponse {
 	if request.TransactionalID != nil {
+		s.logRefusal(refusedTransaction, sender, errTransaction)
 		return &kmsg.InitProducerIDResponse{ErrorCode: convertError(errTransaction), ProducerID: -1, ProducerEpoch: -1}
 	}
 	return &kmsg.InitProducerIDResponse{ProducerID: s.producerIDs.createID(s.config.Cluster.NodeID())}

@@ -107,7 +107,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
 	if err == nil {
 		pending.heldBytes = len(clientID) + min(len(body), unreservedBodyBytes)
-		// Producers send Metadata between their appends. It changes nothing, and no append changes its response.
+		// Producers send Metadata between their appends. It changes no existing topic, and no append changes its response.
 		pending.blocksProduce = header.key != kmsg.Metadata
 	}
 	return pending, err

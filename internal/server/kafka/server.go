@@ -41,7 +41,9 @@ type Config struct {
 	BufferBytes int64
 	// GroupBytes is the share budget.ConsumerGroups.
 	GroupBytes int64
-	Logger     *slog.Logger
+	// AutomaticPartitionCount is that of a topic that a Metadata request creates. 0 creates none.
+	AutomaticPartitionCount int
+	Logger                  *slog.Logger
 }
 
 // Server serves Kafka clients.
@@ -60,6 +62,7 @@ type Server struct {
 	pauses        pauseDetector
 	producerIDs   producerIDSource
 	warnings      rate.Sometimes
+	refusals      refusalLimits
 }
 
 // New returns a server that has not started.
@@ -74,6 +77,7 @@ func New(config Config) *Server {
 		admission:  admission,
 		warnings:   rate.Sometimes{Interval: 10 * time.Second},
 	}
+	s.refusals.setInterval(refusalLogInterval)
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))
 	s.fetchDecompressions = semaphore.NewWeighted(decompressorCount)
 	for range decompressorCount {

@@ -67,7 +67,7 @@ func (s *Server) createTopics(
 	for _, topic := range request.Topics {
 		result := kmsg.NewCreateTopicsResponseTopic()
 		result.Topic = topic.Topic
-		plan, err := sender.planTopic(state, &topic)
+		plan, err := s.planTopic(state, sender, &topic)
 		err = cmp.Or(catalogErr, err)
 		if err == nil && !request.ValidateOnly {
 			err = s.createLogs(ctx, plan)
@@ -80,6 +80,7 @@ func (s *Server) createTopics(
 		if first := s.config.Cluster.Catalog().FindPartition(topic.Topic, 0); first != nil && err == nil {
 			result.TopicID = encodeTopicID(first)
 		}
+		s.logCreationRefusal(sender, topic.Topic, err)
 		result.ErrorCode = convertError(err)
 		result.ErrorMessage = describeError(err)
 		response.Topics = append(response.Topics, result)
@@ -87,16 +88,17 @@ func (s *Server) createTopics(
 	return response
 }
 
-// planTopic returns the logs of a new topic. A topic with one partition is the log with its name.
-func (c *call) planTopic(
-	state *catalog.State, topic *kmsg.CreateTopicsRequestTopic,
+// planTopic returns the logs of a new topic. A topic with one partition is the log with its name, unless that is a
+// partition of another topic.
+func (s *Server) planTopic(
+	state *catalog.State, sender *call, topic *kmsg.CreateTopicsRequestTopic,
 ) (*weirv1.CreateLogsRequest, error) {
 	replicaCount := int(topic.ReplicationFactor)
 	if replicaCount == defaultCount {
 		replicaCount = defaultReplicaCount
 	}
 	var settings weirv1.UpdateLogRequest
-	err := validateTopicName(topic.Topic)
+	err := cmp.Or(validateTopicName(topic.Topic), convertNameError(state.CheckNewLogName("topic", topic.Topic)))
 	for _, config := range topic.Configs {
 		err = cmp.Or(err, applyConfig(state, &settings, config.Name, config.Value))
 	}
@@ -104,23 +106,23 @@ func (c *call) planTopic(
 		RetentionBytes: settings.GetRetentionBytes(), RetentionMs: settings.GetRetentionMs(),
 		KafkaLogAppendTime: settings.GetKafkaLogAppendTime(),
 	}}
-	existing, _ := c.findTopic(state, topic.Topic)
+	existing, _ := sender.findTopic(state, topic.Topic)
 	switch nodeCount := state.CountStayingNodes(); {
+	case existing != nil: // As in Kafka this comes first, for clients that create a topic if it is absent.
+		return nil, fmt.Errorf("topic %q already exists: %w", topic.Topic, kerr.TopicAlreadyExists)
 	case err != nil:
 		return nil, err
-	case existing != nil:
-		return nil, fmt.Errorf("topic %q already exists: %w", topic.Topic, kerr.TopicAlreadyExists)
 	case len(topic.ReplicaAssignment) > 0:
 		return nil, errAssignment
 	case catalog.ValidateReplicaCount(replicaCount) != nil || replicaCount > nodeCount:
 		return nil, fmt.Errorf("the replication factor is %d, expected 1, 3 or 5 and at most the %d nodes: %w",
 			replicaCount, nodeCount, kerr.InvalidReplicationFactor)
 	case topic.NumPartitions != defaultCount && topic.NumPartitions != 1:
-		return plan, c.planPartitions(state, plan, topic.Topic, 0, int(topic.NumPartitions))
-	case !c.caller.HasRight(catalog.RightAdmin, topic.Topic):
+		return plan, sender.planPartitions(state, plan, topic.Topic, 0, int(topic.NumPartitions))
+	case !sender.caller.HasRight(catalog.RightAdmin, topic.Topic):
 		return nil, kerr.TopicAuthorizationFailed
 	case state.LogByName(topic.Topic) != nil:
-		return nil, fmt.Errorf("log %q is a partition of another topic: %w", topic.Topic, kerr.InvalidTopicException)
+		return plan, sender.planPartitions(state, plan, topic.Topic, 0, 1)
 	default:
 		plan.Names = []string{topic.Topic}
 		return plan, nil
@@ -151,7 +153,7 @@ func (c *call) planPartitions(
 				index, name, kerr.InvalidTopicException)
 		}
 	}
-	return validateTopicName(catalog.FormatPartitionName(topic, count-1))
+	return convertNameError(state.CheckNewLogName("log", catalog.FormatPartitionName(topic, count-1)))
 }
 
 // createLogs creates the first of the logs last, which makes all of them appear at once.

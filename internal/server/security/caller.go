@@ -26,7 +26,9 @@ func (c Caller) HasRight(right catalog.Right, logName string) bool {
 		return c.isUnrestricted
 	}
 	for _, grant := range c.token.Grants {
-		if strings.HasPrefix(logName, grant.Prefix) && includesRight(grant.Right, right) {
+		// The prefix "_" is for topics such as "_schemas". Only a right on the whole cluster covers the internal logs.
+		isCovered := grant.Prefix == "" || (strings.HasPrefix(logName, grant.Prefix) && !catalog.IsInternalLog(logName))
+		if isCovered && includesRight(grant.Right, right) {
 			return true
 		}
 	}

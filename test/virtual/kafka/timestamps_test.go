@@ -3,6 +3,7 @@ package kafka
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -120,5 +121,21 @@ func TestSearchByTimeFindsTheFirstRecordWithALaterProducerTimestamp(t *testing.T
 		}
 		appendValues(c, leader, "native")
 		require.EqualValues(t, 12, b.listOffset(topicName, 7001).Offset)
+	})
+}
+
+func TestListOffsetsFindsTheFirstRecordWithTheHighestTimestamp(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		const maxTimestamp = -3
+		require.EqualValues(t, -1, b.listOffset(topicName, maxTimestamp).Offset)
+		for _, step := range []struct{ timestamp, expectedOffset, expectedTimestamp int64 }{
+			{0, 0, 0}, {5000, 1, 5000}, {5001, 2, 5001}, {5001, 2, 5001}, {17, 2, 5001}, {math.MaxInt64, 5, math.MaxInt64},
+		} {
+			batch := newBatch("a")
+			batch.FirstTimestamp = step.timestamp
+			requireCode(t, nil, b.produceBatch(batch).ErrorCode)
+			found := b.listOffset(topicName, maxTimestamp)
+			require.Equal(t, []int64{step.expectedOffset, step.expectedTimestamp}, []int64{found.Offset, found.Timestamp})
+		}
 	})
 }

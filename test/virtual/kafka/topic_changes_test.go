@@ -39,7 +39,10 @@ func TestNameOfAPartitionIsNoTopic(t *testing.T) {
 		requireCode(t, nil, b.createTopic("a", 2, 3, "retention.ms", "5000"))
 		requireCode(t, kerr.UnknownTopicOrPartition, b.removeRetention("a-1"))
 		requireCode(t, kerr.UnknownTopicOrPartition, b.deleteTopic("a-1"))
-		requireCode(t, kerr.InvalidTopicException, b.createTopic("a-1", 1, 3))
+		requireCode(t, nil, b.createTopic("a-1", 1, 3, "retention.ms", "7000"))
+		require.Equal(t, map[string]uint64{"a-0": 5000, "a-1": 5000, "a-1-0": 7000}, listRetentionsByLog(t, c))
+		requireCode(t, nil, b.removeRetention("a-1"))
+		requireCode(t, nil, b.deleteTopic("a-1"))
 		require.Equal(t, map[string]uint64{"a-0": 5000, "a-1": 5000}, listRetentionsByLog(t, c))
 	})
 }

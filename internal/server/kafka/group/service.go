@@ -21,7 +21,7 @@ import (
 const (
 	// logCount is the number of group logs. It is part of the format, like the hash that selects one.
 	logCount      = 4
-	logNamePrefix = catalog.InternalLogPrefix + "kafka-groups-"
+	logNamePrefix = catalog.GroupLogPrefix
 )
 
 // Cluster is the part of *cluster.Cluster that locates logs.
@@ -153,7 +153,7 @@ func (s *Service) updateGroup(name string, change func(g *group, freeBytes int) 
 func (s *Service) accessGroup(
 	client Client, right catalog.Right, name string, change func(g *group, freeBytes int) error,
 ) error {
-	if catalog.ValidateName("group", name) != nil {
+	if s.config.Cluster.Catalog().CheckCursorName("group", name) != nil {
 		return kerr.InvalidGroupID
 	}
 	isAbsent := func(topic string) bool { return len(s.config.ListPartitions(topic)) == 0 }
