@@ -14,6 +14,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 func TestReleasedDataOpensWhole(t *testing.T) {
@@ -28,7 +29,11 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 // checkArchive opens the archive once per node. The extracted directories are copies, so each log needs a recovery,
 // which keeps the data of only one node.
 func checkArchive(t *testing.T, path string) {
-	for _, survivor := range []string{"n1", "n2", "n3"} {
+	survivors := []string{"n1", "n2", "n3"}
+	if !machine.RunsLongTests() {
+		survivors = survivors[:1]
+	}
+	for _, survivor := range survivors {
 		t.Run(survivor, func(t *testing.T) { checkSurvivor(t, path, survivor) })
 	}
 }

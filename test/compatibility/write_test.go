@@ -17,6 +17,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 var releaseName = flag.String("write", "",
@@ -24,6 +25,7 @@ var releaseName = flag.String("write", "",
 
 // TestWriteArchive writes an archive with the current build and opens it. It keeps the archive only with -write.
 func TestWriteArchive(t *testing.T) {
+	machine.SkipLongTest(t)
 	path := filepath.Join(t.TempDir(), "current.zip")
 	if *releaseName != "" {
 		path = filepath.Join("testdata", *releaseName+".zip")

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
@@ -28,13 +29,15 @@ var scenarioWeights = map[string]int{
 	"thaw-on-busy-disks": math.MaxInt, "thaw-on-busy-disks-one-log": math.MaxInt, "thaw-on-busy-disks-leader": math.MaxInt,
 }
 
+// defaultScenarios run without -run: the failures that the service is built for, and one of each other kind.
+var defaultScenarios = []string{
+	"s1-many-logs", "s2-lag", "s3", "sigkill", "sigstop", "power-loss-all", "bit-flip", "rolling-restart",
+}
+
 func TestMain(m *testing.M) { os.Exit(machine.RunExclusive(m.Run)) }
 
-// TestScenarios runs every registered scenario at its small size.
+// TestScenarios runs scenarios at their small size: all with machine.RunsLongTests, and otherwise defaultScenarios.
 func TestScenarios(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts node processes")
-	}
 	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -42,6 +45,9 @@ func TestScenarios(t *testing.T) {
 	slots := semaphore.NewWeighted(int64(*clusterCount))
 	var running sync.WaitGroup
 	for _, scenario := range ListScenarios() {
+		if !machine.RunsLongTests() && !slices.Contains(defaultScenarios, scenario.Name) {
+			continue
+		}
 		weight := int64(min(cmp.Or(scenarioWeights[scenario.Name], 1), *clusterCount))
 		require.NoError(t, slots.Acquire(t.Context(), weight))
 		running.Go(func() {

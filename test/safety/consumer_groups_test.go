@@ -69,6 +69,7 @@ func sendCommit(ctx context.Context, consumer *kgo.Client, request *kmsg.OffsetC
 }
 
 func TestGroupSkipsNoRecordWhenConsumersAreKilledAndFrozen(t *testing.T) {
+	t.Parallel()
 	const partitionCount = 2000
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Kafka: true})
 	produceRound := cluster.createGroupTopic(partitionCount)
@@ -123,6 +124,7 @@ func TestGroupSkipsNoRecordWhenConsumersAreKilledAndFrozen(t *testing.T) {
 }
 
 func TestOffsetsAndMembersOutliveTheirCoordinator(t *testing.T) {
+	t.Parallel()
 	const partitionCount = 30
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Kafka: true})
 	produceRound := cluster.createGroupTopic(partitionCount)

@@ -97,10 +97,12 @@ func runDirectoryScript(t *testing.T, node *devcluster.Node, script string) {
 }
 
 func TestRestoreInPlaceLosesNoAcknowledgedAppend(t *testing.T) {
+	t.Parallel()
 	checkRestoreInPlace(t, "-a --delete")
 }
 
 func TestRestoreOfOnlyTheWALWithoutTimesLosesNoAcknowledgedAppend(t *testing.T) {
+	t.Parallel()
 	checkRestoreInPlace(t, "-r --include '*/' --include 'segment-*' --include end-marker --exclude '*'")
 }
 
@@ -128,6 +130,7 @@ func checkRestoreInPlace(t *testing.T, rsyncOptions string) {
 }
 
 func TestChmodOfAStoppedNodeKeepsItsVote(t *testing.T) {
+	t.Parallel()
 	if info, err := vfs.OS.Stat(t.TempDir()); err == nil && info.BirthTimeNanos == 0 {
 		t.Skip("the file system records no birth times")
 	}
@@ -147,6 +150,7 @@ func (s *directoryScenario) startOnceWithoutVolume(node *devcluster.Node) {
 }
 
 func TestMajorityReturnsAfterStartsWithoutTheDataVolume(t *testing.T) {
+	t.Parallel()
 	s := startDirectoryScenario(t, 5, 3)
 	holders := s.replicas[:2]
 	lagging := s.replicas[2]
@@ -166,6 +170,7 @@ func TestMajorityReturnsAfterStartsWithoutTheDataVolume(t *testing.T) {
 }
 
 func TestSoleReplicaReturnsAfterAStartWithoutTheDataVolume(t *testing.T) {
+	t.Parallel()
 	s := startDirectoryScenario(t, 3, 1)
 	s.replicas[0].Stop()
 	s.startOnceWithoutVolume(s.replicas[0])
@@ -174,6 +179,7 @@ func TestSoleReplicaReturnsAfterAStartWithoutTheDataVolume(t *testing.T) {
 }
 
 func TestDamagedCatalogFilesOfAMajorityNeedNoOperator(t *testing.T) {
+	t.Parallel()
 	for name, damagedCount := range map[string]int{"two damaged": 2, "one damaged and one down": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := startDirectoryScenario(t, 3, 3)
@@ -198,6 +204,7 @@ func TestDamagedCatalogFilesOfAMajorityNeedNoOperator(t *testing.T) {
 }
 
 func TestFormerMemberIsNotAdvisedToFoundACluster(t *testing.T) {
+	t.Parallel()
 	s := startDirectoryScenario(t, 3, 3)
 	erased := s.Nodes[1]
 	erased.Kill()

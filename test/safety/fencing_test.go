@@ -99,6 +99,7 @@ func (c *testCluster) startReplicatedLog() (replicas []*devcluster.Node) {
 }
 
 func TestDeletionWithoutAMajorityOfTheLogIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 5})
 	minority := c.startReplicatedLog()[1:]
 	majority := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *devcluster.Node) bool {
@@ -121,6 +122,7 @@ func TestDeletionWithoutAMajorityOfTheLogIsRefused(t *testing.T) {
 }
 
 func TestArchiveKeepsCursorsAndNullValues(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	c.startReplicatedLog()
 	node := c.Nodes[0]
@@ -144,6 +146,7 @@ func TestArchiveKeepsCursorsAndNullValues(t *testing.T) {
 }
 
 func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	c.startReplicatedLog()
 	survivor := c.Nodes[0]
@@ -189,6 +192,7 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 }
 
 func TestRecoveryPrefersALongerStoreToALaggingReplica(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 5})
 	replicas := c.startReplicatedLog()
 	lagging := replicas[0]
@@ -216,6 +220,7 @@ func TestRecoveryPrefersALongerStoreToALaggingReplica(t *testing.T) {
 }
 
 func TestCreationDoesNotWaitForDeletedLogs(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	var group errgroup.Group
 	for index := range 16 {

@@ -41,6 +41,7 @@ func (c *testCluster) appendBytes(service weirv1.LogServiceClient, log string, s
 }
 
 func TestMoreLogsThanFileDescriptors(t *testing.T) {
+	t.Parallel()
 	c, node := startNodeWithFileLimit(t)
 	names := make([]string, fileLimit+100)
 	for i := range names {
@@ -62,6 +63,7 @@ func TestMoreLogsThanFileDescriptors(t *testing.T) {
 }
 
 func TestIdleConnectionsLeaveDescriptorsForTheWAL(t *testing.T) {
+	t.Parallel()
 	c, node := startNodeWithFileLimit(t)
 	c.createLogs(node, nil, "a")
 	service := c.dialLogService(node)
@@ -74,6 +76,7 @@ func TestIdleConnectionsLeaveDescriptorsForTheWAL(t *testing.T) {
 }
 
 func TestNodeWaitsForAFileDescriptor(t *testing.T) {
+	t.Parallel()
 	c, node := startNodeWithFileLimit(t)
 	c.createLogs(node, nil, "a")
 	service := c.dialLogService(node)
@@ -94,6 +97,7 @@ func TestNodeWaitsForAFileDescriptor(t *testing.T) {
 }
 
 func TestUnfinishedHandshakeDoesNotDelayStop(t *testing.T) {
+	t.Parallel()
 	c, node := startNodeWithFileLimit(t)
 	openIdleConnections(t, node.Address, 1)
 	// The node accepts this call's connection after the idle one.

@@ -34,6 +34,7 @@ func startClusterWithOffset(t *testing.T) (*testCluster, *kgo.Client) {
 }
 
 func TestClientsCannotAppendToGroupLog(t *testing.T) {
+	t.Parallel()
 	cluster, _ := startClusterWithOffset(t)
 	groupLog := cluster.findGroupLog()
 	leader := cluster.FindNode(cluster.describeLog(cluster.Nodes[0], groupLog).Leader)
@@ -57,6 +58,7 @@ func TestClientsCannotAppendToGroupLog(t *testing.T) {
 }
 
 func TestGroupLogIsTrimmedAndHoldsNoOffset(t *testing.T) {
+	t.Parallel()
 	cluster, kafkaClient := startClusterWithOffset(t)
 	groupLog := cluster.findGroupLog()
 	metadata := kmsg.ConsumerMemberMetadata{Topics: []string{groupTopic}, UserData: make([]byte, 900<<10)}

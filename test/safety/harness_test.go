@@ -3,7 +3,10 @@ package safety
 import (
 	"context"
 	"crypto/tls"
+	"flag"
 	"os"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +29,13 @@ const callTimeout = time.Minute
 
 var binaryPath = os.Getenv("WEIR_BINARY")
 
+// maxParallelTests is the default of -parallel. Each test runs several processes, beside the other packages.
+const maxParallelTests = 6
+
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.NumCPU(), maxParallelTests))); err != nil {
+		panic(err)
+	}
 	if binaryPath != "" {
 		os.Exit(m.Run())
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestBenchVerifiesThroughKafkaListener(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Kafka: true, Secure: true})
 	output, err := exec.CommandContext(t.Context(), binaryPath, "bench", "--protocol=kafka", "--json", "--verify",
 		"--servers", cluster.Nodes[0].KafkaAddress, "--ca-cert", cluster.AuthorityPath, "--token-file", cluster.TokenPath,

@@ -133,6 +133,7 @@ func (s *lostWriteScenario) restartFollowers() {
 }
 
 func TestDamagedLastWriteIsKeptWhenAllNodesRestart(t *testing.T) {
+	t.Parallel()
 	s := startLostWriteScenario(t)
 	s.crashAndDamageLastWrite(os.Kill)
 	<-s.leader.Exited()
@@ -141,6 +142,7 @@ func TestDamagedLastWriteIsKeptWhenAllNodesRestart(t *testing.T) {
 }
 
 func TestDamagedLastWriteWaitsForTheFormerLeader(t *testing.T) {
+	t.Parallel()
 	s := startLostWriteScenario(t)
 	s.crashAndDamageLastWrite(os.Kill)
 	<-s.leader.Exited()
@@ -150,6 +152,7 @@ func TestDamagedLastWriteWaitsForTheFormerLeader(t *testing.T) {
 }
 
 func TestDamagedLastWriteWaitsForALeaderThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	s := startLostWriteScenario(t)
 	s.crashAndDamageLastWrite(syscall.SIGSTOP)
 	t.Cleanup(s.leader.Kill)
@@ -159,6 +162,7 @@ func TestDamagedLastWriteWaitsForALeaderThatIsCutOff(t *testing.T) {
 }
 
 func TestRemovedWALFileWaitsForTheFormerLeader(t *testing.T) {
+	t.Parallel()
 	s := startLostWriteScenario(t)
 	s.appendValues(100, 32<<10)
 	require.NoError(t, s.follower.Signal(os.Interrupt))
@@ -172,6 +176,7 @@ func TestRemovedWALFileWaitsForTheFormerLeader(t *testing.T) {
 }
 
 func TestCopiedDirectoryVotesAgainOnceStatusIsHealthy(t *testing.T) {
+	t.Parallel()
 	s := startLostWriteScenario(t)
 	copied := s.lagging
 	original := copied.DataDirectory + ".original"

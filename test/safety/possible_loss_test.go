@@ -13,6 +13,7 @@ import (
 )
 
 func TestOneCommandAcceptsThePossibleLossOfManyLogs(t *testing.T) {
+	t.Parallel()
 	s := startDirectoryScenario(t, 3, 1)
 	copied := s.replicas[0]
 	// The node gets more logs than one status names.

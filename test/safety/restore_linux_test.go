@@ -104,6 +104,7 @@ func (s restoreScenario) waitUntilVerified() {
 }
 
 func TestClusterIsRestoredAsDocumented(t *testing.T) {
+	t.Parallel()
 	for _, variant := range []struct{ isStaggered, hasNewAddresses bool }{{false, true}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
 			s := startRestoreScenario(t)
@@ -134,6 +135,7 @@ func TestClusterIsRestoredAsDocumented(t *testing.T) {
 }
 
 func TestOneNodeIsRestoredAsDocumented(t *testing.T) {
+	t.Parallel()
 	s := startRestoreScenario(t)
 	node := s.Nodes[1]
 	s.copyNodes(node)
@@ -150,6 +152,7 @@ func TestOneNodeIsRestoredAsDocumented(t *testing.T) {
 }
 
 func TestLostNodesReturnAfterADocumentedRestore(t *testing.T) {
+	t.Parallel()
 	s := startRestoreScenario(t)
 	survivor := s.Nodes[0]
 	survivingLogs := slices.DeleteFunc(slices.Clone(s.logs), func(log string) bool {

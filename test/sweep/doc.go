@@ -3,7 +3,7 @@
 // the cluster must become healthy by itself and hold every acknowledged append. A third sweep overwrites each block of a
 // store with foreign content: no wrong record may be served, and every intact one must be readable.
 //
-// "go test" runs a sample. All cases run with:
+// "go test -run ." runs a sample. All cases run with:
 //
-//	go test ./test/sweep -stride 1
+//	go test ./test/sweep -run . -stride 1
 package sweep

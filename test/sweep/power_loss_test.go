@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/sys/timer"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -238,6 +239,7 @@ func (s *scenario) cyclePower(first *virtual.Node, isTotal bool) {
 func getSampleStride() int { return min(*stride, 53) }
 
 func TestPowerLossBeforeEveryWrite(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	for _, operation := range operations {
 		for lossIndex, loss := range powerLosses {

@@ -16,6 +16,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/sys/timer"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -84,6 +85,7 @@ func isListedOn(t *testing.T, c *Cluster, log string, node *Node) bool {
 
 // The controller takes longer to collect the reports of 60 nodes than the interval between two changes.
 func TestRepairEndsHoweverBusyTheCatalogIs(t *testing.T) {
+	machine.SkipLongTest(t)
 	const interval, startTimeout, endTimeout = 40 * time.Millisecond, 2 * shortRepairAfter, 4 * shortRepairAfter
 	for name, newChange := range map[string]func(repairedLog string) catalogChange{
 		"creations":                   func(string) catalogChange { return createNumberedLog },

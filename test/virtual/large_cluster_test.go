@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
@@ -25,6 +26,7 @@ var (
 // The lost nodes freeze, and are killed later. A node joins during the repair. See journal/large-catalog.md for runs with
 // 1,000 nodes.
 func TestLossInALargeClusterDelaysNoLogWithAMajority(t *testing.T) {
+	machine.SkipLongTest(t)
 	const repairAfter, maxWait = 4 * time.Second, 2 * time.Second
 	for name, selectLostNodes := range map[string]func(*Cluster) []*Node{
 		"zone": func(c *Cluster) []*Node {

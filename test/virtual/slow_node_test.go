@@ -11,6 +11,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -174,6 +175,7 @@ func TestSlowFollowerCausesNoMiss(t *testing.T) {
 }
 
 func TestTwoSlowReplicasOfFiveCauseNoMiss(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
@@ -190,6 +192,7 @@ func TestTwoSlowReplicasOfFiveCauseNoMiss(t *testing.T) {
 }
 
 func TestOneSlowLinkOfALeaderCausesNoMiss(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	for name, conditions := range map[string]network.Conditions{
 		"delay=550ms":   {Delay: 550 * time.Millisecond},
@@ -243,6 +246,7 @@ func TestSilentLeaderCostsAtMost400Milliseconds(t *testing.T) {
 }
 
 func TestEquallySlowNodesKeepTheirLeaders(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	for name, fault := range map[string]nodeFault{
 		"delay=20ms":  slowNodeFaults["delay=20ms"],

@@ -10,6 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -46,6 +47,7 @@ func requireStableBalance(
 }
 
 func TestGrownClusterBalancesItsReplicasWithoutAMiss(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		load := loadgen.Config{Logs: 120, Rate: 30, RecordBytes: 16, Duration: 125 * time.Second, Verify: true}
@@ -60,6 +62,7 @@ func TestGrownClusterBalancesItsReplicasWithoutAMiss(t *testing.T) {
 }
 
 func TestLeadersAreBalancedByLoad(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		load := loadgen.Config{Logs: 30, Rate: 1800, Zipf: 0.8, RecordBytes: 16, Duration: 27 * time.Second}

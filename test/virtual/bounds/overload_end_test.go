@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -14,6 +15,7 @@ import (
 // The publisher leaves the overload with a queue, which it sends in bursts, and pauses after each refusal. Whether the
 // refusals last depends on the order of goroutines, so they must end in each of many runs.
 func TestRefusalsOfOnePublisherEndAfterAnOverload(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	const runCount = 20
 	missCount := 0

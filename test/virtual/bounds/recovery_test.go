@@ -10,6 +10,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -60,6 +61,7 @@ func TestRecoveryThatIsFasterThanTheWritersEndsWithoutAMiss(t *testing.T) {
 }
 
 func TestRecoveryThatIsSlowerThanThrottledWritersEnds(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	virtual.Run(t, newRecoveryOptions(true), func(t *testing.T, c *virtual.Cluster) {
 		load := newRecoveryLoad(time.Minute)

@@ -11,11 +11,13 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 func TestNodeWith2000ReplicasIsReadyWithin5SecondsOfACrash(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		node := c.Nodes[0]

@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -54,6 +55,7 @@ func TestDeletionOfARecoveredLogKeepsTheRecordsOfItsFormerMajority(t *testing.T)
 }
 
 func TestArchiveSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
 		f.splitHistories()
@@ -69,6 +71,7 @@ func TestArchiveSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
 }
 
 func TestRecoveryCanBeRepeatedAfterAPowerLossBeforeEveryWrite(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
 		survivor := f.Nodes[0]

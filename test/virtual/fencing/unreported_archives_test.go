@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 func TestDecommissioningWaitsForArchivesThatTheNodeCannotReport(t *testing.T) {
+	machine.SkipLongTest(t)
 	t.Parallel()
 	const repairAfter = 2 * time.Minute
 	options := virtual.Options{NodeCount: 5, Configure: func(node *config.Node) { node.RepairAfter = repairAfter }}

@@ -83,6 +83,7 @@ func sumFrom(result *loadgen.Result, firstSecond int) (sum loadgen.Statistics) {
 }
 
 func TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs(t *testing.T) {
+	machine.SkipLongTest(t)
 	for name, test := range map[string]struct {
 		diskBytesPerSecond, recordBytes, seconds int
 	}{
@@ -110,6 +111,7 @@ func TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs(t *testing.T) {
 }
 
 func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
+	machine.SkipLongTest(t)
 	const diskBytesPerSecond, recordBytes, measuredSeconds = 3e6, 1024, 20
 	peakRate := computePeakRate(diskBytesPerSecond, recordBytes)
 	offerLoad := func(t *testing.T, rate int) loadgen.Statistics {

@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -53,6 +54,7 @@ var faults = map[string]func(*testing.T, *virtual.Cluster, *virtual.Node){
 }
 
 func TestHealthyMajorityResumesWhileAFaultLasts(t *testing.T) {
+	machine.SkipLongTest(t)
 	faultNames := slices.Sorted(maps.Keys(faults))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		faultName := faultNames[seed%uint64(len(faultNames))]

@@ -11,6 +11,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -123,6 +124,7 @@ func TestFastPublisherConnectsDirectlyAndFallsBackToItsEntryNode(t *testing.T) {
 }
 
 func TestPublishersSpreadBeyondTheirOnlyServer(t *testing.T) {
+	machine.SkipLongTest(t)
 	const clientCount = 300
 	virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
 		addIdleClients(t, c)

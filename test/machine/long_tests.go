@@ -1,0 +1,18 @@
+package machine
+
+import (
+	"flag"
+	"testing"
+)
+
+// RunsLongTests reports whether the command line selects tests with -run. "go test -run . ./..." therefore runs every
+// test, as .ci/run does, and "go test ./..." omits the long ones.
+func RunsLongTests() bool { return flag.Lookup("test.run").Value.String() != "" }
+
+// SkipLongTest skips t unless RunsLongTests.
+func SkipLongTest(t *testing.T) {
+	t.Helper()
+	if !RunsLongTests() {
+		t.Skip("long test; select it with -run")
+	}
+}
