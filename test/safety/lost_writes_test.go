@@ -29,7 +29,6 @@ type lostWriteScenario struct {
 }
 
 func startLostWriteScenario(t *testing.T) *lostWriteScenario {
-	t.Parallel()
 	s := &lostWriteScenario{testCluster: startCluster(t, devcluster.Options{NodeCount: 3})}
 	s.createLogs(s.Nodes[0], nil, "payments")
 	s.leader = s.FindNode(s.describeLog(s.Nodes[0], "payments").Leader)
