@@ -81,7 +81,7 @@ func (s *logState) appendUpgradedFields(data []byte) []byte {
 		data = appendVarints(data, gap.Start, gap.End)
 	}
 	data = appendUploads(data, &s.uploads)
-	data = s.termEnds.encode(data)
+	data = s.termEnds.encode(appendUploadedHistory(data, &s.formerUploads))
 	future := &s.producers.recordProducers.future
 	return s.keyFiles.encode(appendVarints(data, future.minID, future.maxID, future.maxTimestamp, future.salvagedID))
 }
@@ -97,6 +97,7 @@ func (s *logState) readUpgradedFields(d *stateDecoder) {
 		s.history.gaps = append(s.history.gaps, Gap{Start: d.readUint(), End: d.readUint()})
 	}
 	s.uploads = d.readUploads()
+	s.formerUploads = d.readUploadedHistory()
 	s.termEnds = d.readTermEnds()
 	s.producers.recordProducers.future = futureProducers{
 		isEnabled: true, minID: d.readUint(), maxID: d.readUint(), maxTimestamp: d.readUint(), salvagedID: d.readUint(),

@@ -62,7 +62,7 @@ func (s *logState) beginHistory(term uint64, body []byte) {
 	}
 	s.history.minOffset = max(s.history.minOffset, minOffset)
 	if !s.HasHistory(term) {
-		s.termEnds = termEnds{}
+		s.termEnds, s.formerUploads = termEnds{}, s.selectLongestUploads()
 		s.history.nonce, s.history.term = nonce, term
 		s.uploads = Uploads{}
 		s.sealSegment()

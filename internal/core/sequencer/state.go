@@ -52,6 +52,7 @@ type logState struct {
 	legacyKeys    legacyKeyConversion
 	keyFiles      keyFileState
 	uploads       Uploads
+	formerUploads UploadedHistory
 }
 
 // NextOffset returns the offset that the next stored record gets.

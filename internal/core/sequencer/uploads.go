@@ -77,6 +77,7 @@ func (s *logState) ComputeUploadHash() uint64 {
 // EndHistory prepares a restored state for another cluster, whose first entry then begins a history and sets all settings.
 // A backup has no key files, so the state forgets the keys whose records retention has removed.
 func (s *AppliedState) EndHistory() {
+	s.formerUploads = UploadedHistory{}
 	s.history.term, s.uploads = 0, Uploads{}
 	s.keyCutoff.firstOffset = max(s.KeyFloor(), s.firstOffset)
 }
@@ -91,6 +92,7 @@ func (s *logState) recordUploads(payload *Payload) {
 	nonce, uploads := decoder.readUint(), decoder.readUploads()
 	if !decoder.failed && nonce == s.history.nonce && uploads.GetEnd().Offset <= s.end.offset {
 		s.uploads = s.uploads.Merge(uploads, payload.Timestamp)
+		s.dropCopiedUploads()
 	}
 }
 

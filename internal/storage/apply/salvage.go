@@ -50,6 +50,9 @@ func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow 
 			Segment: end.Segment, RecordsHash: end.RecordsHash,
 		},
 	}
+	if replayed.Generation == source.Name().Generation && extent.Start.Byte <= replayed.Extent.Start.Byte {
+		state.Sequencer.KeepUploadedPrefix(replayed.Sequencer, replayed.GetFirstOffset(), extent.Start.Byte)
+	}
 	if scanErr != nil && records.LastKey == (sequencer.Key{}) {
 		state.FirstKeyOffset = extent.End.Offset
 	} else if _, err := state.DropUnreadableKeys(source); err != nil {

@@ -42,7 +42,7 @@ func DecodeState(checkpoint checkpoint.Checkpoint) (state State, err error) {
 func (s *State) CreateCheckpoint() checkpoint.Checkpoint {
 	return checkpoint.Checkpoint{
 		Index: s.Index, Term: s.Term, Configuration: s.Configuration,
-		Sequencer: s.Sequencer.Encode(nil), Store: s.encode(),
+		Sequencer: s.Sequencer.Encode(nil), Store: s.encode(s.Extent.Start.Offset > s.GetFirstOffset() && s.Sequencer.IsUpgraded()),
 	}
 }
 

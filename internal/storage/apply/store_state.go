@@ -42,12 +42,13 @@ type storeState struct {
 	FirstFrameHash uint64
 }
 
-func (s *storeState) encode() []byte {
+// encode needs version 4 if hasEvictedRecords, because the earlier ones take Extent.Start for a trim.
+func (s *storeState) encode(hasEvictedRecords bool) []byte {
 	data := append(make([]byte, 0, storeStateSize+extensionSizes[storeStateVersion]), 1)
 	data = binary.LittleEndian.AppendUint64(data, s.Generation)
 	data = store.AppendPosition(store.AppendPosition(data, s.Extent.Start), s.Extent.End)
 	data = sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.FirstKeyOffset), &s.LastKey)
-	if s.Segment == (store.SegmentID{}) {
+	if s.Segment == (store.SegmentID{}) && !hasEvictedRecords {
 		return data
 	}
 	data[0] = storeStateVersion

@@ -71,6 +71,8 @@ type checkpointJob struct {
 	index   uint64
 	start   store.Position
 	end     store.Position
+	// firstOffset is the log's, and precedes start after an eviction.
+	firstOffset uint64
 	// checkpoint is nil if the WAL has a checkpoint of index already.
 	checkpoint *checkpoint.Checkpoint
 	// isKeyFileObsolete means that the log has a key file that checkpoint does not need.
@@ -275,7 +277,7 @@ func (j *checkpointJob) captureState() bool {
 	}
 	j.primary = log.primary
 	j.index = log.state.Index
-	j.start = log.state.Extent.Start
+	j.start, j.firstOffset = log.state.Extent.Start, log.state.GetFirstOffset()
 	// A scrub can advance the start without an entry.
 	if j.index > j.durableIndex || j.start.Byte > j.primary.Extent().Start.Byte {
 		j.checkpoint = new(log.state.CreateCheckpoint())
@@ -369,7 +371,7 @@ func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, stat
 // removeObsoleteFiles removes trimmed segments, obsolete pieces and key files, and a staged store that apply has overtaken.
 func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	log := job.log
-	err := job.primary.RemoveBefore(job.start)
+	err := job.primary.EvictBefore(job.start, job.firstOffset)
 	if job.isKeyFileObsolete {
 		err = errors.Join(err, c.directory.RemoveKeyFile(log.id))
 	}

@@ -21,6 +21,7 @@
 //   - Files are removed only after a durable WAL record has stopped referring to them.
 //   - A segment is converted only after a durable checkpoint has the log's upgrade entry.
 //   - Only a committed trim moves a log's first offset. The absence of local records never does.
+//   - Only Evict, or a snapshot from a replica that has evicted, makes a store begin after that offset.
 //   - Only the install of a tail adds a missing range, and never for an entry that the replica has acknowledged.
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
 //   - A failed fsync is never retried. It stops the engine through Options.OnFailure.

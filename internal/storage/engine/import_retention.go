@@ -78,7 +78,7 @@ func (im *importer) TrimImport(ctx context.Context, id ids.LogID, firstOffset ui
 		}
 		// No checkpoint refers to a staged store.
 		if staged := log.staged.Load(); staged != nil {
-			return staged.RemoveBefore(staged.PlanTrim(firstOffset))
+			return staged.EvictBefore(staged.PlanTrim(firstOffset), firstOffset)
 		}
 		return nil
 	})

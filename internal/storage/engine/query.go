@@ -23,7 +23,7 @@ func (e *Engine) RunQuery(ctx context.Context, id ids.LogID, q query.Query) (ans
 		answer.Records, err = e.Read(id, q.From, q.Until, q.MaxRecords, q.MaxBytes)
 		answer.Offset, answer.IsFinal = end.Offset, len(answer.Records) > 0
 	case query.SeekTime:
-		answer.Offset, answer.IsFinal, err = e.FindOffsetByTime(id, q.Time)
+		answer.Offset, answer.IsFinal, err = e.seekTime(id, q.Time, q.From)
 		answer.IsFinal = answer.IsFinal && answer.Offset < q.Until
 	case query.FindBoundary, query.SeekEventTime, query.LookupKey:
 		err = e.readView(id, func(v *view) (err error) {
@@ -112,7 +112,9 @@ func (v *view) searchTrim(ctx context.Context, q query.Query) (query.Answer, err
 	isPast := func(b store.Boundary) bool { return q.Trim.MustKeep(convertBoundary(b)) }
 	last, next, err := v.store.FindBoundary(ctx, iosched.Maintenance, v.extent.End, isPast)
 	answer := query.Answer{IsFinal: next.Byte > 0, Offset: v.extent.End.Offset, Last: convertBoundary(last), Next: convertBoundary(next)}
-	if !errors.Is(err, ErrNotLocal) {
+	if evictionErr := v.checkLocal(q.From); last.Byte == 0 && evictionErr != nil {
+		return query.Answer{}, evictionErr
+	} else if !errors.Is(err, ErrNotLocal) {
 		return answer, err
 	} else if last.Offset > q.From {
 		return query.Answer{Offset: last.Offset, Last: answer.Last}, nil

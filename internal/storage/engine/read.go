@@ -118,9 +118,14 @@ func (v *view) checkReadable(offset uint64) error {
 // FindOffsetByTime returns the first retained offset whose timestamp is at least timestamp. If no applied
 // record has one, it returns the next offset and false.
 func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64, found bool, err error) {
+	return e.seekTime(id, timestamp, 0)
+}
+
+// seekTime is FindOffsetByTime if no record before offset from matches.
+func (e *Engine) seekTime(id ids.LogID, timestamp int64, from uint64) (offset uint64, found bool, err error) {
 	err = e.readView(id, func(v *view) error {
 		if v.extent.Start.Timestamp >= timestamp {
-			if err := v.checkLocal(0); err != nil {
+			if err := v.checkLocal(from); err != nil {
 				return err
 			}
 		}

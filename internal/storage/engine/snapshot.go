@@ -247,9 +247,9 @@ func (im *importer) installCheckpoint(
 			return errors.Join(err, im.discardUnapplied(log))
 		}
 		// Nor would it replace damaged ones, or supply the records before an inherited store.
-		imported := log.getImportStore().Extent()
+		imported := log.getImportStore()
 		lacksFirstRecords := errors.Is(err, ErrIncompleteSnapshot) &&
-			imported.Start.Offset > state.Sequencer.FirstOffset() && imported.End.Byte <= state.Extent.End.Byte
+			!log.hasBeginningOf(imported, &state) && imported.Extent().End.Byte <= state.Extent.End.Byte
 		if errors.Is(err, store.ErrCorrupt) || lacksFirstRecords {
 			return &UnusableImportError{From: log.view.Load().extent.End, EndByte: state.Extent.End.Byte, cause: err}
 		}
@@ -332,20 +332,19 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.Extent.Start), im.directory.RemoveKeyFile(log.id)))
+	im.logRemovalError(log, errors.Join(err, target.EvictBefore(state.Extent.Start, state.GetFirstOffset()), im.directory.RemoveKeyFile(log.id)))
 	im.logRemovalError(log, im.removeObsoletePieces(log))
 	im.beginMissingHistory(log)
 	return nil
 }
 
-// findCoveringStore returns the store that holds all retained records of state.
+// findCoveringStore returns the store that holds all retained records of state, apart from evicted ones.
 func (l *appliedLog) findCoveringStore(state *apply.State) (*store.Store, error) {
 	for _, candidate := range []*store.Store{l.primary, l.staged.Load()} {
 		if candidate == nil {
 			continue
 		}
-		if extent := candidate.Extent(); extent.Start.Offset <= state.Sequencer.FirstOffset() &&
-			extent.End.Byte >= state.Extent.End.Byte {
+		if l.hasBeginningOf(candidate, state) && candidate.Extent().End.Byte >= state.Extent.End.Byte {
 			return candidate, candidate.CheckPosition(state.Extent.End)
 		}
 	}

@@ -35,9 +35,13 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 }
 
 // RemoveBefore drops the segments before start, a result of PlanTrim that a durable checkpoint holds.
-func (s *Store) RemoveBefore(start Position) error {
+func (s *Store) RemoveBefore(start Position) error { return s.EvictBefore(start, start.Offset) }
+
+// EvictBefore is RemoveBefore for a log that retains the records from firstOffset on, which may precede start. The manifest
+// does not record those as trimmed.
+func (s *Store) EvictBefore(start Position, firstOffset uint64) error {
 	s.mutex.Lock()
-	s.firstOffset = max(s.firstOffset, start.Offset)
+	s.firstOffset = max(s.firstOffset, min(start.Offset, firstOffset))
 	isUnchanged := s.getStart().Byte >= start.Byte
 	s.mutex.Unlock()
 	if isUnchanged {

@@ -1,0 +1,80 @@
+package sequencer
+
+// This file says which objects have the records that a replica may evict. See journal/tiering.md.
+
+import "github.com/saltmarsh/weir/internal/core/raft"
+
+// UploadedHistory names the segment objects of one history, which have the log's retained stream up to a position. Beyond
+// it, those of a former history may be of another stream. The zero value names none.
+type UploadedHistory struct {
+	// Generation is that of the history's terms, and Nonce its HistoryNonce.
+	Generation         uint32
+	Nonce              uint64
+	EndByte, EndOffset uint64
+}
+
+// ListUploadedHistories returns the present history, and then a former one whose objects reach further. A forced recovery
+// clears the marks, so the latter has the only copy of the evicted records until the former's uploads have passed it.
+func (s *logState) ListUploadedHistories() (histories []UploadedHistory) {
+	for _, history := range [...]UploadedHistory{s.describePresentUploads(), s.formerUploads} {
+		if history.EndByte > 0 {
+			histories = append(histories, history)
+		}
+	}
+	return histories
+}
+
+// UploadedByte returns the stream byte up to which segment objects have the retained records. It never decreases.
+func (s *logState) UploadedByte() uint64 { return max(s.uploads.Segment.Byte, s.formerUploads.EndByte) }
+
+func (s *logState) describePresentUploads() UploadedHistory {
+	if s.history.term == 0 {
+		return UploadedHistory{}
+	}
+	return UploadedHistory{
+		Generation: raft.GetTermGeneration(s.history.term), Nonce: s.history.nonce,
+		EndByte: s.uploads.Segment.Byte, EndOffset: s.uploads.Segment.Offset,
+	}
+}
+
+// selectLongestUploads returns the formerUploads of the next history.
+func (s *logState) selectLongestUploads() UploadedHistory {
+	if present := s.describePresentUploads(); present.EndByte > s.formerUploads.EndByte {
+		return present
+	}
+	return s.formerUploads
+}
+
+// dropCopiedUploads forgets a former history once the present one has its own copy.
+func (s *logState) dropCopiedUploads() {
+	if s.uploads.Segment.Byte >= s.formerUploads.EndByte {
+		s.formerUploads = UploadedHistory{}
+	}
+}
+
+// KeepUploadedPrefix makes s, a result of NewSalvagedState for a store that begins at stream byte startByte, retain the
+// records from firstOffset on that the objects of earlier have before that store. Without it, an eviction would become a trim.
+func (s *AppliedState) KeepUploadedPrefix(earlier *AppliedState, firstOffset, startByte uint64) {
+	uploaded := earlier.selectLongestUploads()
+	if firstOffset >= s.firstOffset || uploaded.EndByte < startByte || uploaded.EndOffset > s.end.offset {
+		return
+	}
+	s.formerUploads = uploaded
+	s.firstOffset, s.firstBytes = s.history.gaps.Skip(firstOffset), min(earlier.firstBytes, s.firstBytes)
+}
+
+func appendUploadedHistory(data []byte, history *UploadedHistory) []byte {
+	data = appendVarints(data, history.EndByte)
+	if history.EndByte == 0 {
+		return data
+	}
+	return appendVarints(data, uint64(history.Generation), history.Nonce, history.EndOffset)
+}
+
+func (d *stateDecoder) readUploadedHistory() UploadedHistory {
+	endByte := d.readUint()
+	if endByte == 0 {
+		return UploadedHistory{}
+	}
+	return UploadedHistory{EndByte: endByte, Generation: uint32(d.readUint()), Nonce: d.readUint(), EndOffset: d.readUint()}
+}

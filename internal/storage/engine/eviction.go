@@ -1,0 +1,181 @@
+package engine
+
+// This file removes the oldest segments of a log whose records the object store has:
+//
+//	extent := e.PlanEviction(uploadedByte)
+//	the caller checks the objects of extent (H4)
+//	e.Evict(extent)
+//
+// The store then begins after the log's first offset, which does not move (H5). That prefix has no file and no entry in the
+// manifest. It is no missing range, so nothing fills it, and a snapshot begins after it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// ErrStaleEviction means that the log has changed since PlanEviction.
+var ErrStaleEviction = errors.New("the planned eviction no longer applies")
+
+// LocalHistory describes the beginning of a replica's store.
+type LocalHistory struct {
+	// FirstOffset is the log's. Only the object store has the records from there to Extent.Start.
+	FirstOffset uint64
+	Extent      store.Extent
+	// UploadedByte is the applied sequencer.State.UploadedByte.
+	UploadedByte uint64
+	// Missing has the missing ranges of Extent.
+	Missing []store.Extent
+}
+
+// HasEvictedRecords reports whether the log retains records before the store.
+func (h *LocalHistory) HasEvictedRecords() bool { return h.Extent.Start.Offset > h.FirstOffset }
+
+// CountUploadedBytes returns the size of the stored frames before UploadedByte.
+func (h *LocalHistory) CountUploadedBytes() (sizeBytes uint64) {
+	for _, local := range h.Extent.Subtract(h.Missing) {
+		sizeBytes += min(local.End.Byte, h.UploadedByte) - min(local.Start.Byte, h.UploadedByte)
+	}
+	return sizeBytes
+}
+
+// GetLocalHistory does not block.
+func (e *Engine) GetLocalHistory(id ids.LogID) (LocalHistory, error) {
+	v := e.findView(id)
+	if v == nil {
+		return LocalHistory{}, ErrUnknownLog
+	}
+	return LocalHistory{
+		FirstOffset: v.firstOffset, Extent: v.extent, UploadedByte: v.uploadedByte, Missing: v.store.ListMissingRanges(v.extent),
+	}, nil
+}
+
+// PlanEviction returns the first segments of log id, up to about sizeBytes, that end at or before the committed uploadedByte
+// and that a restart does not need. The result is either local, or one missing range, or empty. It blocks on disk.
+func (e *Engine) PlanEviction(id ids.LogID, uploadedByte, sizeBytes uint64) (extent store.Extent, err error) {
+	err = e.readView(id, func(v *view) error {
+		extent = store.Extent{Start: v.extent.Start, End: v.extent.Start}
+		if !v.isUpgraded || id == ids.CatalogLog {
+			return nil
+		}
+		limit := store.Position{Byte: min(uploadedByte, v.extent.End.Byte), Offset: v.extent.End.Offset}
+		appliedEnd, err := v.store.FindEvictionEnd(extent.Start, limit, sizeBytes)
+		if err != nil || appliedEnd == extent.Start {
+			return err
+		}
+		durable, err := e.loadDurableState(id)
+		if err != nil {
+			return err
+		}
+		limit = store.Position{Byte: min(appliedEnd.Byte, durable.Extent.End.Byte), Offset: findFirstKeyOffset(&durable)}
+		extent.End, err = v.store.FindEvictionEnd(extent.Start, limit, sizeBytes)
+		if extent.End != appliedEnd && durable.Index < v.index {
+			e.RequestCheckpoint(id)
+		}
+		return err
+	})
+	return extent, err
+}
+
+// findFirstKeyOffset returns the offset from which a restart at state loads keys from the frames.
+func findFirstKeyOffset(state *apply.State) uint64 {
+	if !state.Sequencer.IsKeyRecent(&state.LastKey) {
+		return state.Extent.End.Offset
+	}
+	return max(state.FirstKeyOffset, state.Sequencer.FirstOffset(), state.Sequencer.RecentKeyFloor())
+}
+
+// Evict durably removes extent, a result of PlanEviction. Like a stalled trim, it writes the durable checkpoint again with a
+// later start, so it also frees a full disk.
+func (e *Engine) Evict(ctx context.Context, id ids.LogID, extent store.Extent) error {
+	log, err := e.getLog(id)
+	if err != nil {
+		return err
+	}
+	if err := e.checkUploadEntry(log, extent.End); err != nil {
+		return err
+	}
+	if err := e.excludeCheckpoints(ctx, log); err != nil {
+		return err
+	}
+	defer e.allowCheckpoints(log)
+	durable, err := e.loadDurableState(id)
+	if err != nil {
+		return err
+	}
+	v := log.view.Load()
+	if v.extent.Start.Byte < extent.Start.Byte || v.extent.Start.Byte >= extent.End.Byte || !v.store.IsSegmentStart(extent.End) ||
+		!durable.Sequencer.IsUpgraded() || durable.Extent.End.Byte < extent.End.Byte || findFirstKeyOffset(&durable) < extent.End.Offset {
+		return fmt.Errorf("%w: log=%d extent=%+v", ErrStaleEviction, id, extent)
+	}
+	durable.Extent.Start = extent.End
+	if err := e.directory.Sync(); err != nil {
+		return e.fail(err)
+	}
+	if _, err := e.rewriteCheckpoint(id, log.replica, &durable); err != nil {
+		return err
+	}
+	if !log.publishEviction(extent.End) {
+		return ErrUnknownLog
+	}
+	log.maybeCompleteHistory()
+	e.logRemovalError(log, errors.Join(v.store.EvictBefore(extent.End, v.firstOffset), e.removeObsoletePieces(log)))
+	return nil
+}
+
+// checkUploadEntry fails unless the replica's own entries show the objects up to end. Only those survive a forced recovery.
+func (e *Engine) checkUploadEntry(log *appliedLog, end store.Position) error {
+	if end.Byte <= log.view.Load().uploadedByte {
+		return nil
+	}
+	// On a full disk, apply may never reach the entry.
+	replayed, err := e.replayOpenLog(log.id)
+	if err == nil && end.Byte > replayed.Sequencer.UploadedByte() {
+		err = fmt.Errorf("%w: log=%d has no durable entry of the uploads up to byte %d", ErrStaleEviction, log.id, end.Byte)
+	}
+	return err
+}
+
+// excludeCheckpoints keeps checkpoints, installs and joins of log from running until allowCheckpoints. Apply continues.
+func (c *checkpointer) excludeCheckpoints(ctx context.Context, log *appliedLog) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.waitUntil(ctx, log, func() bool { return !log.isSuspended && !log.isCheckpointing })
+	if err == nil {
+		log.isCheckpointing = true
+	}
+	return err
+}
+
+func (c *checkpointer) allowCheckpoints(log *appliedLog) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	log.isCheckpointing = false
+	c.scheduleCheckpoint(log)
+	c.logChanged.Broadcast()
+}
+
+// publishEviction hides the frames before start from readers. It returns false if the log was closed in the middle of a slice.
+func (l *appliedLog) publishEviction(start store.Position) bool {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	if l.isAhead {
+		return false
+	}
+	l.state.AdvanceStart(start)
+	l.publishView(l.primary, &l.state)
+	return true
+}
+
+// hasBeginningOf reports whether candidate begins early enough for state, which has the source's Extent. It may lack the
+// records that this replica or the source has evicted, because those have checked their objects.
+func (l *appliedLog) hasBeginningOf(candidate *store.Store, state *apply.State) bool {
+	start := candidate.Extent().Start
+	isEvicted := start.Byte <= state.Extent.Start.Byte || (candidate == l.primary && start.Byte <= l.view.Load().extent.Start.Byte)
+	return start.Offset <= state.Sequencer.FirstOffset() || (isEvicted && start.Byte <= state.Sequencer.UploadedByte())
+}

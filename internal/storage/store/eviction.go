@@ -1,0 +1,33 @@
+package store
+
+import "math"
+
+// maxEvictedSegments bounds the files that one eviction removes.
+const maxEvictedSegments = 1024
+
+// FindEvictionEnd returns the end of the closed segments from start on that have about sizeBytes, and pass neither limit.Byte
+// nor limit.Offset. They are either all local, or one missing range. It returns start if there is none.
+func (s *Store) FindEvictionEnd(start, limit Position, sizeBytes uint64) (Position, error) {
+	end := start
+	for range maxEvictedSegments {
+		v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Byte > end.Byte })
+		if err != nil {
+			return start, err
+		}
+		isMissing := v.salt == missingSalt
+		if v.start != end || v.isActive || v.end.Byte > limit.Byte || v.end.Offset > limit.Offset || (isMissing && end != start) {
+			break
+		}
+		end = v.end
+		if isMissing || end.Byte-start.Byte >= sizeBytes {
+			break
+		}
+	}
+	return end, nil
+}
+
+// IsSegmentStart reports whether a segment or a missing range begins at position.
+func (s *Store) IsSegmentStart(position Position) bool {
+	v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Byte > position.Byte })
+	return err == nil && v.start == position
+}
