@@ -39,6 +39,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Time to restart](restart-time.md)
 - [The object store's interface and envelope](object-store.md)
 - [Continuous backup, restore and tiering](backup.md)
+- [Undelete](undelete.md)
 
 ## Flow control, overload and memory
 

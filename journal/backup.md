@@ -171,8 +171,7 @@ In this order:
 4. **Eviction (H4).** A replica replaces a sealed segment by a missing range once it ends below the committed segment mark, `CheckIdentity` passes, and the replica has read that range from the objects to the same hash.
    It evicts the oldest first, down to `--local-history-bytes`, and never in an internal log. The first offset does not move (H5), so `Policy.FirstStoredOffset` must stay the log's and not the first local one. The fetcher must not fill such ranges, and H1 and H3 must not wait for them.
    A new history can then no longer upload everything again: its marks start at the last common segment object, and its first object names the former history, which the collector must keep.
-5. **Undelete and protection.** A deletion first stops appends and waits for a last segment object, then removes the replicas. `weir log undelete` is a restore under the same name from the last catalog that has the log, with the deletion's known end
-   instead of a skip. Protection is a setting in the catalog that refuses a deletion and a lower retention.
+5. **Undelete** is built; see [undelete.md](undelete.md).
 6. **A new store.** A counter beside the identity, repeated in the marks, lets an operator start the backup again after its objects are lost.
 7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records. The frames' three hashes could be recomputed instead of stored, which payments need to reach a quarter of their size.
    Steady changes of a catalog of 100,000 logs upload it every 5 s, where deltas would do.

@@ -52,6 +52,8 @@ type capture struct {
 	mark        sequencer.UploadMark
 	committed   sequencer.Uploads
 	firstOffset uint64
+	// unapplied has the last frames, if the replica's store lacks them.
+	unapplied store.Chunk
 }
 
 // captureLog returns nil until the log's present history has begun. Before that entry, the state may be a part of two streams.
@@ -60,6 +62,10 @@ func captureLog(local *node.Node, log ids.LogID) (*capture, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeCapture(log, saved)
+}
+
+func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error) {
 	state, err := apply.DecodeState(saved)
 	if err != nil || !state.Sequencer.HasHistory(state.Term) {
 		return nil, err
@@ -139,6 +145,9 @@ func (f *frameCopier) copyRange(ctx context.Context, c *capture, from store.Posi
 func (f *frameCopier) readChunk(ctx context.Context, c *capture, from store.Position) (store.Chunk, error) {
 	if from.Byte >= c.mark.Byte {
 		return store.Chunk{Start: from, End: from}, nil
+	}
+	if len(c.unapplied.Frames) > 0 && from.Byte >= c.unapplied.Start.Byte {
+		return store.Chunk{Start: from, End: c.unapplied.End, Frames: c.unapplied.Frames[from.Byte-c.unapplied.Start.Byte:]}, nil
 	}
 	sizeBytes := int(min(c.mark.Byte-from.Byte+exportMarginBytes, bucket.ChunkBytes, uint64(f.objectBytes)))
 	if cap(f.buffer) < sizeBytes {

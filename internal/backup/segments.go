@@ -61,16 +61,22 @@ func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log 
 	if c == nil {
 		return err, nil
 	}
-	copier := s.newFrameCopier(local)
-	for mark := s.progress.addCapture(c).uploads.Segment; c.mark.IsAfter(mark) && local.Leader(log) == s.member.NodeID(); {
-		mark, err = copier.copyRange(ctx, c, getPosition(mark))
-		if err != nil {
-			return err, nil
+	_, readErr, storeErr = s.putSegments(ctx, target, s.newFrameCopier(local), c)
+	return readErr, storeErr
+}
+
+// putSegments ends early if the node loses the leadership of the log.
+func (s *Service) putSegments(ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture) (isComplete bool, readErr, storeErr error) {
+	mark := s.progress.addCapture(c).uploads.Segment
+	for c.mark.IsAfter(mark) && copier.local.Leader(c.log) == s.member.NodeID() {
+		mark, readErr = copier.copyRange(ctx, c, getPosition(mark))
+		if readErr != nil {
+			return false, readErr, nil
 		}
 		if err := target.PutSegment(ctx, &copier.builder); err != nil {
-			return nil, err
+			return false, nil, err
 		}
-		s.recordUpload(local, c, sequencer.Uploads{Segment: mark})
+		s.recordUpload(copier.local, c, sequencer.Uploads{Segment: mark})
 	}
-	return nil, nil
+	return !c.mark.IsAfter(mark), nil, nil
 }

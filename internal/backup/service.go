@@ -66,6 +66,7 @@ func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.restoreReplicas(ctx) })
 	jobs.Go(func() { s.sampleStatus(ctx) })
+	jobs.Go(func() { s.finishClosingLogs(ctx) })
 	if s.stores.URL != "" {
 		jobs.Go(func() { s.watchStore(ctx) })
 		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.uploadTails) })
@@ -100,12 +101,12 @@ func (s *Service) isCatalogLeader() bool {
 
 // newCollection returns a job that deletes objects while the node leads the catalog.
 func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
-	objects := collector.New()
+	objects := collector.New(s.stores.RestoreWindow)
 	var passTime time.Time
 	var err error
 	return func(ctx context.Context, target *bucket.Bucket) error {
 		if !s.isCatalogLeader() {
-			objects, passTime, err = collector.New(), time.Time{}, nil
+			objects, passTime, err = collector.New(s.stores.RestoreWindow), time.Time{}, nil
 		} else if time.Since(passTime) >= collector.Interval {
 			passTime, err = time.Now(), objects.Collect(ctx, target, s.member.Catalog())
 		}

@@ -22,6 +22,7 @@ const (
 	jobCheck job = iota
 	jobTails
 	jobSegments
+	jobDeletion
 	jobCatalog
 	jobCollection
 	jobRestore
@@ -29,7 +30,8 @@ const (
 )
 
 var jobNames = [jobCount]string{
-	"check the object store", "upload a tail object", "upload a segment object", "upload the catalog", "delete old objects",
+	"check the object store", "upload a tail object", "upload a segment object", "upload the end of a deleted log",
+	"upload the catalog", "delete old objects",
 	"restore a replica",
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
@@ -27,6 +28,8 @@ type StoreOpener struct {
 	// Keyring and AllowsPlaintext are those of envelope.Options.
 	Keyring         *envelope.Keyring
 	AllowsPlaintext bool
+	// RestoreWindow is how long every past state stays restorable.
+	RestoreWindow time.Duration
 }
 
 // CheckSettings fails if URL is invalid, or lacks a region or credentials. It sends no request.

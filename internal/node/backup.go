@@ -20,6 +20,11 @@ func (n *Node) CaptureCheckpoint(log ids.LogID) (checkpoint.Checkpoint, error) {
 	return captured, err
 }
 
+// CaptureUnapplied is engine.Engine.SnapshotUnapplied.
+func (n *Node) CaptureUnapplied(log ids.LogID, commitIndex uint64) (checkpoint.Checkpoint, store.Chunk, error) {
+	return n.engine.SnapshotUnapplied(log, commitIndex)
+}
+
 // ExportFrames is engine.Engine.Export through the disk scheduler.
 func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
 	chunk, err := n.engine.ExportInClass(ctx, iosched.Snapshot, log, from, buffer)

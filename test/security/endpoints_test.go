@@ -62,7 +62,7 @@ var expectedAccess = map[string][]string{
 	"MoveReplica": clusterAdmins, "TransferLeader": clusterAdmins, "RecoverLog": clusterAdmins, "ComputeHashes": clusterAdmins,
 	"SetFaults": clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
 	"ReadArchive": clusterAdmins, "DeleteArchive": clusterAdmins,
-	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins,
+	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins, "UndeleteLog": clusterAdmins,
 	"DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,
 	"CreateToken": clusterAdmins, "ListTokens": clusterAdmins, "RevokeToken": clusterAdmins,
 

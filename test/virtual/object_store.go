@@ -35,7 +35,7 @@ type ObjectStore struct {
 func newObjectStore(t *testing.T) *ObjectStore {
 	store := &ObjectStore{
 		Server:   storetest.NewServer(),
-		settings: config.ObjectStore{URL: ObjectStoreURL, Endpoint: "http://" + objectStoreAddress, KeyFile: WriteKeyFile(t, "a")},
+		settings: config.ObjectStore{RestoreWindow: config.DefaultRestoreWindow, URL: ObjectStoreURL, Endpoint: "http://" + objectStoreAddress, KeyFile: WriteKeyFile(t, "a")},
 	}
 	store.SetFault(storetest.Forward)
 	return store

@@ -1469,7 +1469,9 @@ type DeleteLogRequest struct {
 	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// If not empty, the log must be partition 0 of this Kafka topic, and the call deletes all its partitions. It fails
 	// with TIMEOUT if the deletion has begun and is not complete.
-	KafkaTopic    string `protobuf:"bytes,4,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
+	KafkaTopic string `protobuf:"bytes,4,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
+	// Deletes the log even if the object store does not take its last records. force implies it.
+	SkipUpload    bool `protobuf:"varint,10,opt,name=skip_upload,json=skipUpload,proto3" json:"skip_upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1532,13 @@ func (x *DeleteLogRequest) GetKafkaTopic() string {
 		return x.KafkaTopic
 	}
 	return ""
+}
+
+func (x *DeleteLogRequest) GetSkipUpload() bool {
+	if x != nil {
+		return x.SkipUpload
+	}
+	return false
 }
 
 type DeleteLogResponse struct {
@@ -5158,13 +5167,16 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12,\n" +
 	"\x12first_partition_id\x18\x06 \x01(\x04R\x10firstPartitionId\"9\n" +
 	"\x12CreateLogsResponse\x12#\n" +
-	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"t\n" +
+	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"\x95\x01\n" +
 	"\x10DeleteLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x15\n" +
 	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1f\n" +
 	"\vkafka_topic\x18\x04 \x01(\tR\n" +
-	"kafkaTopic\"\x13\n" +
+	"kafkaTopic\x12\x1f\n" +
+	"\vskip_upload\x18\n" +
+	" \x01(\bR\n" +
+	"skipUpload\"\x13\n" +
 	"\x11DeleteLogResponse\"\x8a\x01\n" +
 	"\x0fListLogsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
@@ -5442,7 +5454,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\xfe\x10\n" +
+	"\fRIGHT_CURSOR\x10\x052\xc8\x11\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -5465,7 +5477,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\rComputeHashes\x12\x1d.weir.v1.ComputeHashesRequest\x1a\x1e.weir.v1.ComputeHashesResponse\x12T\n" +
 	"\x0fGetBackupStatus\x12\x1f.weir.v1.GetBackupStatusRequest\x1a .weir.v1.GetBackupStatusResponse\x12K\n" +
 	"\fVerifyBackup\x12\x1c.weir.v1.VerifyBackupRequest\x1a\x1d.weir.v1.VerifyBackupResponse\x12<\n" +
-	"\aRestore\x12\x17.weir.v1.RestoreRequest\x1a\x18.weir.v1.RestoreResponse\x12B\n" +
+	"\aRestore\x12\x17.weir.v1.RestoreRequest\x1a\x18.weir.v1.RestoreResponse\x12H\n" +
+	"\vUndeleteLog\x12\x1b.weir.v1.UndeleteLogRequest\x1a\x1c.weir.v1.UndeleteLogResponse\x12B\n" +
 	"\tSetFaults\x12\x19.weir.v1.SetFaultsRequest\x1a\x1a.weir.v1.SetFaultsResponse\x12H\n" +
 	"\vClearFaults\x12\x1b.weir.v1.ClearFaultsRequest\x1a\x1c.weir.v1.ClearFaultsResponse\x12T\n" +
 	"\x0fInjectPowerLoss\x12\x1f.weir.v1.InjectPowerLossRequest\x1a .weir.v1.InjectPowerLossResponse\x12H\n" +
@@ -5570,9 +5583,11 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*GetBackupStatusRequest)(nil),   // 74: weir.v1.GetBackupStatusRequest
 	(*VerifyBackupRequest)(nil),      // 75: weir.v1.VerifyBackupRequest
 	(*RestoreRequest)(nil),           // 76: weir.v1.RestoreRequest
-	(*GetBackupStatusResponse)(nil),  // 77: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 78: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 79: weir.v1.RestoreResponse
+	(*UndeleteLogRequest)(nil),       // 77: weir.v1.UndeleteLogRequest
+	(*GetBackupStatusResponse)(nil),  // 78: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 79: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 80: weir.v1.RestoreResponse
+	(*UndeleteLogResponse)(nil),      // 81: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -5627,45 +5642,47 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	74, // 49: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
 	75, // 50: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
 	76, // 51: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	48, // 52: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	50, // 53: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	52, // 54: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	54, // 55: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	56, // 56: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	58, // 57: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	60, // 58: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	64, // 59: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	66, // 60: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	68, // 61: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	11, // 62: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	13, // 63: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	15, // 64: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	17, // 65: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	19, // 66: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	21, // 67: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	23, // 68: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	25, // 69: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	30, // 70: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	32, // 71: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	36, // 72: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	38, // 73: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	41, // 74: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	46, // 75: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	77, // 76: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	78, // 77: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	79, // 78: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	49, // 79: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	51, // 80: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	53, // 81: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	55, // 82: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	57, // 83: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	59, // 84: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	61, // 85: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	65, // 86: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	67, // 87: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	69, // 88: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	62, // [62:89] is the sub-list for method output_type
-	35, // [35:62] is the sub-list for method input_type
+	77, // 52: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
+	48, // 53: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	50, // 54: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	52, // 55: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	54, // 56: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	56, // 57: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	58, // 58: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	60, // 59: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	64, // 60: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	66, // 61: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	68, // 62: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	11, // 63: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 64: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 65: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 66: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 67: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 68: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	23, // 69: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	25, // 70: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	30, // 71: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	32, // 72: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	36, // 73: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	38, // 74: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	41, // 75: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	46, // 76: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	78, // 77: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	79, // 78: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	80, // 79: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	81, // 80: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
+	49, // 81: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	51, // 82: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	53, // 83: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	55, // 84: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	57, // 85: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	59, // 86: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	61, // 87: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	65, // 88: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	67, // 89: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	69, // 90: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	63, // [63:91] is the sub-list for method output_type
+	35, // [35:63] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name

@@ -36,6 +36,7 @@ const (
 	AdminService_GetBackupStatus_FullMethodName  = "/weir.v1.AdminService/GetBackupStatus"
 	AdminService_VerifyBackup_FullMethodName     = "/weir.v1.AdminService/VerifyBackup"
 	AdminService_Restore_FullMethodName          = "/weir.v1.AdminService/Restore"
+	AdminService_UndeleteLog_FullMethodName      = "/weir.v1.AdminService/UndeleteLog"
 	AdminService_SetFaults_FullMethodName        = "/weir.v1.AdminService/SetFaults"
 	AdminService_ClearFaults_FullMethodName      = "/weir.v1.AdminService/ClearFaults"
 	AdminService_InjectPowerLoss_FullMethodName  = "/weir.v1.AdminService/InjectPowerLoss"
@@ -90,6 +91,8 @@ type AdminServiceClient interface {
 	VerifyBackup(ctx context.Context, in *VerifyBackupRequest, opts ...grpc.CallOption) (*VerifyBackupResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
+	// UndeleteLog creates a deleted log again from the cluster's backup, and returns once it takes appends.
+	UndeleteLog(ctx context.Context, in *UndeleteLogRequest, opts ...grpc.CallOption) (*UndeleteLogResponse, error)
 	// SetFaults injects the faults that the request sets, and keeps the others.
 	SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error)
 	// ClearFaults ends every injected fault on a node.
@@ -291,6 +294,16 @@ func (c *adminServiceClient) Restore(ctx context.Context, in *RestoreRequest, op
 	return out, nil
 }
 
+func (c *adminServiceClient) UndeleteLog(ctx context.Context, in *UndeleteLogRequest, opts ...grpc.CallOption) (*UndeleteLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UndeleteLogResponse)
+	err := c.cc.Invoke(ctx, AdminService_UndeleteLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) SetFaults(ctx context.Context, in *SetFaultsRequest, opts ...grpc.CallOption) (*SetFaultsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetFaultsResponse)
@@ -433,6 +446,8 @@ type AdminServiceServer interface {
 	VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
+	// UndeleteLog creates a deleted log again from the cluster's backup, and returns once it takes appends.
+	UndeleteLog(context.Context, *UndeleteLogRequest) (*UndeleteLogResponse, error)
 	// SetFaults injects the faults that the request sets, and keeps the others.
 	SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error)
 	// ClearFaults ends every injected fault on a node.
@@ -514,6 +529,9 @@ func (UnimplementedAdminServiceServer) VerifyBackup(context.Context, *VerifyBack
 }
 func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
+}
+func (UnimplementedAdminServiceServer) UndeleteLog(context.Context, *UndeleteLogRequest) (*UndeleteLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UndeleteLog not implemented")
 }
 func (UnimplementedAdminServiceServer) SetFaults(context.Context, *SetFaultsRequest) (*SetFaultsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetFaults not implemented")
@@ -872,6 +890,24 @@ func _AdminService_Restore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_UndeleteLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UndeleteLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).UndeleteLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_UndeleteLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).UndeleteLog(ctx, req.(*UndeleteLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_SetFaults_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetFaultsRequest)
 	if err := dec(in); err != nil {
@@ -1126,6 +1162,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Restore",
 			Handler:    _AdminService_Restore_Handler,
+		},
+		{
+			MethodName: "UndeleteLog",
+			Handler:    _AdminService_UndeleteLog_Handler,
 		},
 		{
 			MethodName: "SetFaults",

@@ -648,6 +648,146 @@ func (x *RestoreResponse) GetWarnings() []string {
 	return nil
 }
 
+type UndeleteLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The name of the new log, if it differs from name.
+	NewName string `protobuf:"bytes,2,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	// Selects one of several deleted logs of that name. 0 selects the last.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteLogRequest) Reset() {
+	*x = UndeleteLogRequest{}
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteLogRequest) ProtoMessage() {}
+
+func (x *UndeleteLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteLogRequest.ProtoReflect.Descriptor instead.
+func (*UndeleteLogRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UndeleteLogRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UndeleteLogRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
+func (x *UndeleteLogRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type UndeleteLogResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Log          *BackupLog             `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	DeletedLogId uint64                 `protobuf:"varint,2,opt,name=deleted_log_id,json=deletedLogId,proto3" json:"deleted_log_id,omitempty"`
+	// True if the log has every record and cursor that was acknowledged before its deletion.
+	Whole    bool     `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	Warnings []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The other deleted logs of that name in the backup, newest first.
+	OtherDeletedLogIds []uint64 `protobuf:"varint,5,rep,packed,name=other_deleted_log_ids,json=otherDeletedLogIds,proto3" json:"other_deleted_log_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UndeleteLogResponse) Reset() {
+	*x = UndeleteLogResponse{}
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteLogResponse) ProtoMessage() {}
+
+func (x *UndeleteLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteLogResponse.ProtoReflect.Descriptor instead.
+func (*UndeleteLogResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UndeleteLogResponse) GetLog() *BackupLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *UndeleteLogResponse) GetDeletedLogId() uint64 {
+	if x != nil {
+		return x.DeletedLogId
+	}
+	return 0
+}
+
+func (x *UndeleteLogResponse) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *UndeleteLogResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *UndeleteLogResponse) GetOtherDeletedLogIds() []uint64 {
+	if x != nil {
+		return x.OtherDeletedLogIds
+	}
+	return nil
+}
+
 var File_weir_v1_backup_proto protoreflect.FileDescriptor
 
 const file_weir_v1_backup_proto_rawDesc = "" +
@@ -705,7 +845,17 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1f\n" +
 	"\vtoken_count\x18\a \x01(\rR\n" +
 	"tokenCount\x12\x1a\n" +
-	"\bwarnings\x18\b \x03(\tR\bwarningsB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
+	"\bwarnings\x18\b \x03(\tR\bwarnings\"Z\n" +
+	"\x12UndeleteLogRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bnew_name\x18\x02 \x01(\tR\anewName\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\xc6\x01\n" +
+	"\x13UndeleteLogResponse\x12$\n" +
+	"\x03log\x18\x01 \x01(\v2\x12.weir.v1.BackupLogR\x03log\x12$\n" +
+	"\x0edeleted_log_id\x18\x02 \x01(\x04R\fdeletedLogId\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x121\n" +
+	"\x15other_deleted_log_ids\x18\x05 \x03(\x04R\x12otherDeletedLogIdsB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
 
 var (
 	file_weir_v1_backup_proto_rawDescOnce sync.Once
@@ -719,7 +869,7 @@ func file_weir_v1_backup_proto_rawDescGZIP() []byte {
 	return file_weir_v1_backup_proto_rawDescData
 }
 
-var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_weir_v1_backup_proto_goTypes = []any{
 	(*GetBackupStatusRequest)(nil),  // 0: weir.v1.GetBackupStatusRequest
 	(*GetBackupStatusResponse)(nil), // 1: weir.v1.GetBackupStatusResponse
@@ -729,16 +879,19 @@ var file_weir_v1_backup_proto_goTypes = []any{
 	(*BackupLog)(nil),               // 5: weir.v1.BackupLog
 	(*RestoreRequest)(nil),          // 6: weir.v1.RestoreRequest
 	(*RestoreResponse)(nil),         // 7: weir.v1.RestoreResponse
+	(*UndeleteLogRequest)(nil),      // 8: weir.v1.UndeleteLogRequest
+	(*UndeleteLogResponse)(nil),     // 9: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_backup_proto_depIdxs = []int32{
 	2, // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
 	5, // 1: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
 	5, // 2: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_backup_proto_init() }
@@ -752,7 +905,7 @@ func file_weir_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_backup_proto_rawDesc), len(file_weir_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

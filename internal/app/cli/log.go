@@ -18,6 +18,7 @@ func newLogCommand(options *globalOptions) *cobra.Command {
 	return newGroupCommand("log", "Manage logs",
 		newLogCreateCommand(options),
 		newLogDeleteCommand(options),
+		newLogUndeleteCommand(options),
 		newLogListCommand(options),
 		newLogDescribeCommand(options),
 		newLogUpdateCommand(options),
@@ -103,6 +104,7 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 		Use: "delete NAME --yes", Short: "Delete a log and all of its records", Args: cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	skipsUpload := command.Flags().Bool("skip-upload", false, "do not wait for the object store, so that undelete may lack the last records")
 	isForced := command.Flags().Bool("force", false, "delete the log even if unreachable replicas could still serve it, and keep its records as archives")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
@@ -113,7 +115,7 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: name, LogId: log.Id, Force: *isForced})
+		_, err = admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: name, LogId: log.Id, Force: *isForced, SkipUpload: *skipsUpload})
 		if log.CatalogUnconfirmed && weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
 			return fmt.Errorf("log %q was not deleted: the server reported the outdated log_id=%d; repeat the command", name, log.Id)
 		}

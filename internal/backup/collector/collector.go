@@ -14,14 +14,14 @@ import (
 const (
 	// Interval is how often Collect should run.
 	Interval = 10 * time.Minute
-	// RestoreWindow is how long every past state stays restorable.
-	RestoreWindow = 7 * 24 * time.Hour
 	// expiryInterval is how often the segment objects of each log with a retention are listed.
 	expiryInterval = 24 * time.Hour
 )
 
 // Collector remembers what saves it requests.
 type Collector struct {
+	// restoreWindow is how long every past state stays restorable.
+	restoreWindow time.Duration
 	// segments has the results of findSegment that the last pass has used.
 	segments map[streamID]bucket.Range
 	// blockers has a range that was not covered, for each tail object that the last pass has kept.
@@ -31,7 +31,7 @@ type Collector struct {
 }
 
 // New returns a Collector that knows nothing.
-func New() *Collector { return &Collector{} }
+func New(restoreWindow time.Duration) *Collector { return &Collector{restoreWindow: restoreWindow} }
 
 // pass is one call of Collect.
 type pass struct {
@@ -49,7 +49,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	if err != nil {
 		return err
 	}
-	p := &pass{bucket: target, now: now, horizon: now.Add(-RestoreWindow), current: current}
+	p := &pass{bucket: target, now: now, horizon: now.Add(-c.restoreWindow), current: current}
 	catalogs, err := target.ListCatalogs(ctx)
 	if err != nil {
 		return err
@@ -60,7 +60,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 		if err == nil {
 			err = p.deleteCatalogs(ctx, catalogs[index+1:])
 		}
-		errs = append(errs, err)
+		errs = append(errs, err, p.deleteDeletions(ctx))
 	}
 	errs = append(errs, c.collectTails(ctx, p), target.DeleteProbes(ctx, now.Add(-expiryInterval)))
 	if now.Sub(c.expiryTime).Abs() >= expiryInterval && p.boundary != nil {

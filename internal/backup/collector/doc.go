@@ -1,5 +1,5 @@
 // Package collector deletes the objects of a backup that no restore needs: tail objects once segment objects cover them, and
-// deleted logs, expired records, former histories and old catalogs after RestoreWindow.
+// deleted logs, expired records, former histories and old catalogs after the restore window.
 //
 // Invariants:
 //   - An object is deleted only on the evidence of another one that the store has shown. An error or an absence never permits a

@@ -27,7 +27,7 @@ func (p *pass) deleteCatalogs(ctx context.Context, catalogs []bucket.Object) err
 		}
 		for _, log := range state.Logs() {
 			if p.isDeleted(log.ID) && !isRemoved[log.ID] {
-				if err := p.deleteSegments(ctx, log.ID, func(bucket.Range) (bool, error) { return true, nil }); err != nil {
+				if err := p.deleteLog(ctx, log.ID); err != nil {
 					return err
 				}
 				isRemoved[log.ID] = true
@@ -38,6 +38,30 @@ func (p *pass) deleteCatalogs(ctx context.Context, catalogs []bucket.Object) err
 		}
 	}
 	return nil
+}
+
+// deleteDeletions deletes the deletion objects from before the horizon, each after the objects of its log. No catalog object may
+// have that log.
+func (p *pass) deleteDeletions(ctx context.Context) error {
+	deletions, err := p.bucket.ListDeletions(ctx, "")
+	for index := 0; index < len(deletions) && err == nil; index++ {
+		switch deletion := deletions[index]; {
+		case p.isDeleted(deletion.Log):
+			err = p.deleteLog(ctx, deletion.Log)
+			if err == nil {
+				err = p.bucket.Delete(ctx, deletion.Object)
+			}
+		case deletion.StoreTime.Before(p.horizon) && p.current.Log(deletion.Log) != nil && !p.current.Log(deletion.Log).Closing &&
+			!p.current.IsLogDeleted(deletion.Log):
+			err = p.bucket.Delete(ctx, deletion.Object) // That deletion has not begun.
+		}
+	}
+	return err
+}
+
+// deleteLog deletes all objects that have only log.
+func (p *pass) deleteLog(ctx context.Context, log ids.LogID) error {
+	return p.deleteSegments(ctx, log, func(bucket.Range) (bool, error) { return true, nil })
 }
 
 // deleteSegments passes the segment objects of log to isExpired, newest first. It deletes those that this selects, oldest first,

@@ -56,6 +56,7 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 		return nil, err
 	}
 	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
+	plan.IsWhole = plan.IsDeleted && state.minOpenHistoryID > p.Latest.HistoryID() && plan.Warning == nil
 	plan.MayLoseKeys = state.mayLoseKeys
 	plan.SizeBytes = state.Extent.End.Byte - state.Start.Byte
 	plan.Origin = &catalog.Origin{

@@ -42,6 +42,8 @@ type Plan struct {
 	// Logs is ordered by ID.
 	Logs           []LogPlan
 	DamagedObjects []string
+	// OtherDeletedLogs has the deleted logs of the name that PlanUndelete has not selected, newest first.
+	OtherDeletedLogs []ids.LogID
 
 	request Request
 	// laterLogs were created around the requested time, and count only if they have records before it.
@@ -54,22 +56,34 @@ func MakePlan(ctx context.Context, objects objectstore.Store, options envelope.O
 	if err != nil {
 		return nil, err
 	}
-	selected := map[ids.LogID]bool{}
-	for _, log := range plan.Logs {
-		selected[log.Log.ID] = true
-	}
-	index, err := plan.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] })
-	if err != nil {
+	if err := plan.planLogs(ctx); err != nil {
 		return nil, err
 	}
-	plan.DamagedObjects = append(plan.DamagedObjects, index.DamagedObjects...)
+	plan.removeAbsentLogs()
+	if len(plan.Logs) == 0 && request.Log != "" {
+		return nil, fmt.Errorf("%w: the backup of cluster %s has no record of %q at that time", catalog.ErrLogNotFound, plan.Source.ClusterID(), request.Log)
+	}
+	return plan, nil
+}
+
+// planLogs fills each of p.Logs.
+func (p *Plan) planLogs(ctx context.Context) error {
+	selected := map[ids.LogID]bool{}
+	for _, log := range p.Logs {
+		selected[log.Log.ID] = true
+	}
+	index, err := p.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] })
+	if err != nil {
+		return err
+	}
+	p.DamagedObjects = append(p.DamagedObjects, index.DamagedObjects...)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(cmp.Or(request.ReadConcurrency, bucket.Concurrency))
-	for position := range plan.Logs {
-		log := &plan.Logs[position]
+	group.SetLimit(cmp.Or(p.request.ReadConcurrency, bucket.Concurrency))
+	for position := range p.Logs {
+		log := &p.Logs[position]
 		group.Go(func() error {
-			state, err := plan.planLog(ctx, index, log)
-			if state != nil && request.ReadConcurrency > 0 {
+			state, err := p.planLog(ctx, index, log)
+			if state != nil && p.request.ReadConcurrency > 0 {
 				err = state.ReadFrames(ctx, state.Start, func(store.Chunk) error { return nil })
 			}
 			if err != nil && !isLoss(err) {
@@ -79,14 +93,7 @@ func MakePlan(ctx context.Context, objects objectstore.Store, options envelope.O
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	plan.removeAbsentLogs()
-	if len(plan.Logs) == 0 && request.Log != "" {
-		return nil, fmt.Errorf("%w: the backup of cluster %s has no record of %q at that time", catalog.ErrLogNotFound, plan.Source.ClusterID(), request.Log)
-	}
-	return plan, nil
+	return group.Wait()
 }
 
 // removeAbsentLogs removes the logs that did not exist at the requested time. Of two with one name, the later one counts if it
@@ -142,7 +149,7 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 		return nil, fmt.Errorf("%w: %s has the backups of several clusters; select one with --cluster-id: %s",
 			catalog.ErrPrecondition, request.StoreURL, strings.Join(descriptions, ", "))
 	case request.Log != "":
-		return nil, fmt.Errorf("%w: no backup in %s has %q at that time; a deleted log needs --to-time, and the clusters there are %v",
+		return nil, fmt.Errorf("%w: no backup in %s has %q at that time; a deleted log needs 'weir log undelete' or --to-time, and the clusters there are %v",
 			catalog.ErrLogNotFound, request.StoreURL, request.Log, clusterIDs)
 	}
 	return nil, fmt.Errorf("%w: %s has no matching backup with logs; the clusters there are %v", catalog.ErrPrecondition, request.StoreURL, clusterIDs)

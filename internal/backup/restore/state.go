@@ -32,6 +32,8 @@ type State struct {
 	baseIndex uint64
 	// mayLoseKeys means that records which retention has removed may have had live idempotency keys.
 	mayLoseKeys bool
+	// minOpenHistoryID is the sequencer.Settings.MinOpenHistoryID of the checkpoint.
+	minOpenHistoryID uint64
 }
 
 // ReadFrames passes the frames of s from position from on to handle. It fails unless they end at the position of s.
@@ -72,6 +74,7 @@ func loadCheckpoint(ctx context.Context, source *bucket.Bucket, stream *bucket.S
 	if err != nil {
 		return nil, err
 	}
+	state.minOpenHistoryID = state.Sequencer.Settings().MinOpenHistoryID
 	state.Start, err = stream.FindStart(ctx, state.Sequencer.FirstOffset(), state.Extent.End)
 	return state, err
 }

@@ -24,7 +24,7 @@ func (s *State) CheckProtection(delta *Delta) error {
 		var err error
 		switch current := s.Log(updated.ID); {
 		case current == nil || current.Deleting:
-		case updated.Deleting:
+		case updated.Deleting, updated.Closing:
 			err = current.CheckUnprotected("deletion")
 		case s.FindLoweredRetention(current, updated) != sequencer.Retention{}:
 			err = current.CheckUnprotected("a lower retention")

@@ -114,7 +114,7 @@ func (n *deltaNames) addLog(log *Log, isCreated bool) {
 	n.hasInternalLog = n.hasInternalLog || IsInternalLog(log.Name)
 	topic, _ := log.Partition()
 	n.topics[topic] = true
-	if isCreated || log.Deleting {
+	if isCreated || log.Deleting || log.Closing {
 		n.resizedTopics[topic] = true
 	}
 	for replica := range log.Replicas() {

@@ -15,6 +15,8 @@ type ReplicaSettings struct {
 	MinOffset uint64
 	// HasObjectStore means that the catalog records an object store.
 	HasObjectStore bool
+	// IsClosing is Log.Closing.
+	IsClosing bool
 }
 
 // SelectSettings returns the settings for a replica of log id, which s must contain, on a node that has saved s and
@@ -29,6 +31,7 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 	settings := ReplicaSettings{
 		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
 		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset, HasObjectStore: s.ObjectStore != "",
+		IsClosing: log.Closing,
 	}
 	if log.SettingsHistoryID == s.HistoryID() {
 		settings.Revision.Version, settings.Revision.InheritedLimits = log.SettingsVersion, log.InheritedLimits

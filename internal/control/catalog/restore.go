@@ -34,6 +34,9 @@ type RestoreSource struct {
 	// NextOffset is the end of the restored records. MaxOffset is the highest offset that the source is known to have used
 	// or reserved, also after the restored time.
 	NextOffset, MaxOffset uint64
+	// IsDeleted means that the restoring catalog has itself deleted Log, and so knows the offsets that it has used. IsWhole means
+	// that Origin has every acknowledged record of it.
+	IsDeleted, IsWhole bool
 }
 
 // RestoreLog returns placed, a new log that is to be committed on s, as the restored copy of source. The restore counts as a
@@ -47,7 +50,15 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	nonce := s.GenerateRecoveryNonce()
 	// The source may have skipped offsets after its last upload.
 	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)
-	resumeOffset = max(resumeOffset, s.usedOffsets.findFirstOffset(log.Name))
+	if source.IsDeleted {
+		resumeOffset = s.usedOffsets.findFirstOffset(source.Log.Name)
+		if source.IsWhole && resumeOffset == source.NextOffset+1 {
+			resumeOffset = source.NextOffset // No other log has had the name.
+		}
+	}
+	if !source.IsDeleted || log.Name != source.Log.Name {
+		resumeOffset = max(resumeOffset, s.usedOffsets.findFirstOffset(log.Name))
+	}
 	if source.Origin == nil {
 		log.FirstOffset = resumeOffset
 		return log
@@ -59,8 +70,10 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	log.FirstOffset = source.Log.FirstOffset
 	log.Origin = new(*source.Origin)
 	log.Origin.Voters = log.Voters
-	log.Recoveries = append(slices.Clone(source.Log.Recoveries),
-		Recovery{Offset: source.NextOffset, ResumeOffset: resumeOffset, Nonce: nonce})
+	log.Recoveries = append(slices.Clone(source.Log.Recoveries), Recovery{
+		Offset: source.NextOffset, ResumeOffset: max(resumeOffset, source.NextOffset), Nonce: nonce,
+		KafkaConsumersStopped: source.IsWhole && !source.Log.RequiresLeaderEpoch(),
+	})
 	for index := range log.Recoveries {
 		log.Recoveries[index].Dropped = nil
 	}

@@ -118,6 +118,8 @@ type Log struct {
 	InheritedLimits sequencer.LimitSet
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
+	// Closing means that the log takes no appends, and that its leader sets Deleting after a last upload. It is never cleared.
+	Closing bool
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.

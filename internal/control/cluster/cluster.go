@@ -211,6 +211,9 @@ func (c *Cluster) Node() *node.Node {
 // Catalog returns the newest catalog that this node knows, without locking. It is never nil.
 func (c *Cluster) Catalog() *catalog.State { return c.catalog.State() }
 
+// CatalogChanged returns a channel that is closed at the next change of Catalog.
+func (c *Cluster) CatalogChanged() <-chan struct{} { return c.catalog.Changed.Next() }
+
 // ClusterVersion returns the cluster version of Catalog.
 func (c *Cluster) ClusterVersion() ids.ClusterVersion { return c.Catalog().ClusterVersion() }
 

@@ -25,18 +25,26 @@ const deletionInterval = 2 * time.Second
 // maxConcurrentDeletions bounds the logs whose deletion one call finishes at a time.
 const maxConcurrentDeletions = 64
 
+// closingTimeout is how long DeleteLogs waits while no closing log completes its last upload.
+const closingTimeout = 10 * time.Second
+
+// PrepareDeletion is called with the logs of state that are about to be marked. needsUpload makes them close first.
+type PrepareDeletion func(ctx context.Context, state *catalog.State, logs []*catalog.Log) (needsUpload bool, err error)
+
 // DeleteLogs deletes the logs that selectLogs returns for the catalog at the commit. A first catalog change marks them,
 // upon which their nodes delete their replicas. Another frees each name, once so many nodes have durably confirmed the
 // mark that the others have no quorum. If too few are reachable for any log, the call changes nothing, unless isForced.
 // More than catalog.MaxLogsPerDelta logs take several marks, from the last log on. It returns a catalog without the logs.
+// If prepare asks for an upload, a change that closes the logs precedes the mark, which their leaders then commit.
 // With an error, hasBegun tells whether a mark was committed.
 func (c *Cluster) DeleteLogs(
-	ctx context.Context, selectLogs func(*catalog.State) ([]*catalog.Log, error), isForced bool,
+	ctx context.Context, selectLogs func(*catalog.State) ([]*catalog.Log, error), prepare PrepareDeletion, isForced bool,
 ) (state *catalog.State, hasBegun bool, err error) {
 	for remainingCount := 1; remainingCount > 0 && err == nil; {
 		var logs []*catalog.Log
 		reachable := map[ids.NodeID]bool{}
-		var probed []*catalog.Log
+		var probed, prepared []*catalog.Log
+		var needsUpload bool
 		state, err = c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
 			selected, err := selectLogs(state)
 			if err != nil {
@@ -59,14 +67,46 @@ func (c *Cluster) DeleteLogs(
 					delta.DeleteLogs = append(delta.DeleteLogs, part.DeleteLogs...)
 				}
 			}
+			if !slices.Equal(logs, prepared) {
+				needsUpload, err = prepare(ctx, state, logs)
+				if err != nil {
+					return catalog.Delta{}, err
+				}
+				prepared = logs
+			}
+			for index := 0; needsUpload && index < len(delta.PutLogs); index++ {
+				delta.PutLogs[index].Deleting, delta.PutLogs[index].Closing = false, true
+			}
 			return delta, nil
 		})
+		hasBegun = hasBegun || err == nil
+		if err == nil && needsUpload {
+			state, err = c.waitForLastUploads(ctx, logs)
+		}
 		if err == nil {
-			hasBegun = true
 			state, err = c.finishAllDeletions(ctx, state, logs, reachable, isForced)
 		}
 	}
 	return state, hasBegun, err
+}
+
+// waitForLastUploads returns a catalog in which the closing logs are marked or deleted.
+func (c *Cluster) waitForLastUploads(ctx context.Context, logs []*catalog.Log) (state *catalog.State, err error) {
+	for pending := slices.Clone(logs); len(pending) > 0; {
+		formerCount := len(pending)
+		waitContext, cancel := context.WithTimeout(ctx, closingTimeout)
+		err := c.catalog.Changed.WaitUntil(waitContext, func() bool {
+			state = c.Catalog()
+			pending = slices.DeleteFunc(pending, func(log *catalog.Log) bool { return state.IsLogDeleted(log.ID) })
+			return len(pending) < formerCount
+		})
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("%w: the deletion of log %q has begun, and ends by itself once its leader has uploaded the last records; "+
+				"see 'weir backup status', or repeat the deletion with --skip-upload", catalog.ErrPrecondition, pending[0].Name)
+		}
+	}
+	return state, nil
 }
 
 // finishAllDeletions calls finishDeletion for each of logs, and for the first one last.

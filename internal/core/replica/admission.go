@@ -57,6 +57,8 @@ const (
 	CauseDiskFull
 	// CauseKeySearch means that the search of the key files for the append's idempotency key has not ended.
 	CauseKeySearch
+	// CauseClosed means that the log is being deleted.
+	CauseClosed
 )
 
 // refusal is why an append cannot be proposed now. The zero value admits it.
@@ -269,6 +271,9 @@ func (r *Replica) checkAdmission(
 	if refused, found := r.admission.refused.Find(now, &payload.Producer); found {
 		refused.canWait = false
 		return refused
+	}
+	if r.settings.IsClosing || r.IsClosed() {
+		return refuseClosed
 	}
 	// Full disks also delay commits, so they are checked first: the error then names the cause.
 	if !r.hasDiskSpace(now) {

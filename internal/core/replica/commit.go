@@ -104,6 +104,10 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 			_ = payload.Decode(entry.Data) // Propose has validated it.
 			answer.KeyLifetime = r.state.GetKeyLifetime(&payload)
 		}
+		if r.IsClosed() {
+			// A new leader has proposed the entry before it sequenced the closing one, so the last upload may lack it.
+			answer = AppendResult{Code: CodeTimeout}
+		}
 		r.host.CompleteAppend(pending.pop().token, answer)
 	case first.index <= entry.Index || first.term < entry.Term:
 		// Another leader has replaced the proposals.

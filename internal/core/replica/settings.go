@@ -27,6 +27,8 @@ type Settings struct {
 	MinOffset uint64
 	// IsBackedUp is sequencer.Policy.WaitsForUploads.
 	IsBackedUp bool
+	// IsClosing means that the catalog has begun the log's deletion.
+	IsClosing bool
 	// IsFromVersion3 means that the catalog preceded ids.ClusterVersion4. It may lack a confirmed change that no entry of
 	// the log has, so it must not supply the upgrade entry.
 	IsFromVersion3 bool
@@ -37,7 +39,7 @@ type Settings struct {
 func (s *Settings) buildReplicated() sequencer.Settings {
 	return sequencer.Settings{
 		Retention: s.Retention, KeyWindow: s.KeyWindow, Revision: s.Revision, SegmentBytes: s.SegmentBytes,
-		SegmentAge: s.SegmentAge,
+		SegmentAge: s.SegmentAge, MinOpenHistoryID: s.computeMinOpenHistoryID(),
 	}.ApplyDefaults()
 }
 
@@ -65,7 +67,7 @@ func (r *Replica) HasCommittedSettings() bool {
 func (r *Replica) hasNewerSettings() bool {
 	if !r.state.IsUpgraded() {
 		// No replica has other settings for a log whose settings were never changed.
-		return r.settings.Revision.Version != 0
+		return r.settings.Revision.Version != 0 || r.settings.IsClosing
 	}
 	current, proposed := r.state.Settings(), r.settings.buildReplicated()
 	proposed.SegmentBytes, proposed.SegmentAge = current.SegmentBytes, current.SegmentAge

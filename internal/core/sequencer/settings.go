@@ -28,6 +28,9 @@ type Settings struct {
 	// SegmentBytes and SegmentAge are the size and age at which a segment is sealed. They come from the leader's node.
 	SegmentBytes uint64
 	SegmentAge   time.Duration
+	// MinOpenHistoryID closes the log for the clients of each catalog with a lower Revision.HistoryID. A deletion raises it, so
+	// only a recovery of the catalog opens the log again.
+	MinOpenHistoryID uint64
 }
 
 // Revision identifies the change of the catalog that made a log's settings.
@@ -70,6 +73,8 @@ func (s Settings) ApplyDefaults() Settings {
 // settings that it has merely inherited lower no limit.
 func (s Settings) Merge(proposed Settings) Settings {
 	s.SegmentBytes, s.SegmentAge = proposed.SegmentBytes, proposed.SegmentAge
+	s.MinOpenHistoryID = max(s.MinOpenHistoryID, proposed.MinOpenHistoryID)
+	proposed.MinOpenHistoryID = s.MinOpenHistoryID
 	isInherited := proposed.Revision.Version == 0
 	if !isInherited && proposed.Revision.IsAfter(s.Revision) {
 		return proposed.RaiseLimits(s, proposed.Revision.InheritedLimits)
@@ -114,7 +119,8 @@ func EncodeSettings(settings Settings) []byte {
 
 func appendSettings(data []byte, s Settings) []byte {
 	return appendVarints(data, s.Retention.MaxBytes, uint64(s.Retention.MaxAge), uint64(s.KeyWindow),
-		s.Revision.HistoryID, s.Revision.Version, uint64(s.Revision.InheritedLimits), s.SegmentBytes, uint64(s.SegmentAge))
+		s.Revision.HistoryID, s.Revision.Version, uint64(s.Revision.InheritedLimits), s.SegmentBytes, uint64(s.SegmentAge),
+		s.MinOpenHistoryID)
 }
 
 func (d *stateDecoder) readSettings() Settings {
@@ -122,7 +128,7 @@ func (d *stateDecoder) readSettings() Settings {
 		Retention:    Retention{MaxBytes: d.readUint(), MaxAge: d.readDuration()},
 		KeyWindow:    d.readDuration(),
 		Revision:     Revision{HistoryID: d.readUint(), Version: d.readUint(), InheritedLimits: LimitSet(d.readUint())},
-		SegmentBytes: d.readUint(), SegmentAge: d.readDuration(),
+		SegmentBytes: d.readUint(), SegmentAge: d.readDuration(), MinOpenHistoryID: d.readUint(),
 	}
 	d.failed = d.failed || settings.KeyWindow <= 0 || settings.KeyWindow > MaxDuration
 	return settings

@@ -78,6 +78,7 @@ func (s *logState) ComputeUploadHash() uint64 {
 // A backup has no key files, so the state forgets the keys whose records retention has removed.
 func (s *AppliedState) EndHistory() {
 	s.formerUploads = UploadedHistory{}
+	s.settings.MinOpenHistoryID = 0
 	s.history.term, s.uploads = 0, Uploads{}
 	s.keyCutoff.firstOffset = max(s.KeyFloor(), s.firstOffset)
 }

@@ -51,6 +51,7 @@ var busyErrors = [...]error{
 		"delete cursors, or raise --memory-limit", time.Second),
 	replica.CauseKeySearch: newBusyError("the search of the log's key files for the idempotency key has not ended; see 'weir status'",
 		100*time.Millisecond),
+	replica.CauseClosed:   newBusyError("the log is being deleted", 100*time.Millisecond),
 	replica.CauseDiskFull: newBusyError("the log's disks are full", time.Second),
 }
 

@@ -152,7 +152,7 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 	var absent []string
 	seen := make(map[string]bool, len(names))
 	for _, name := range names {
-		if log := state.LogByName(name); log != nil && log.Deleting {
+		if log := state.LogByName(name); log != nil && (log.Deleting || log.Closing) {
 			return nil, fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
 		}
 		if state.LogByName(name) != nil && !skipExisting {

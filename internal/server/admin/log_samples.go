@@ -64,7 +64,7 @@ func (v *survey) selectSamples(search string) {
 
 // classifyLog reports false for a log that is changing, lags or has missed appends, and for the one that search names.
 func (v *survey) classifyLog(log *catalog.Log, search string) (class logClass, hasClass bool) {
-	if log.ID == ids.CatalogLog || log.Moving || log.Deleting || len(log.Retiring) > 0 || len(log.Voters) != log.ReplicaCount ||
+	if log.ID == ids.CatalogLog || log.Moving || log.Deleting || log.Closing || len(log.Retiring) > 0 || len(log.Voters) != log.ReplicaCount ||
 		len(log.Voters) > maxClassVoters || v.newerLogs[log.ID] != nil || v.deletedLogs[log.ID] ||
 		v.outcomes.MissedCountsByLog[log.Name] > 0 || strings.EqualFold(log.Name, search) {
 		return class, false

@@ -157,6 +157,8 @@ func (v *logView) hasDamage() bool { return v.countReplicas((*weirv1.ReplicaStat
 func (v *logView) describeProblem() string {
 	if v.log.Deleting {
 		return "the log is being deleted"
+	} else if v.log.Closing {
+		return "the log is being deleted, once its last records are uploaded"
 	}
 	var details []string
 	if wait := v.findWait(); wait.cause != "" {

@@ -48,7 +48,7 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 			return selectDeletedPartitions(ctx, state, request.KafkaTopic, current)
 		}
 		return []*catalog.Log{current}, state.CheckPartitionDeletion(current)
-	}, request.Force)
+	}, s.planDeletionUpload(request), request.Force)
 	if err == nil {
 		s.waitForPropagation(ctx, state)
 	} else if hasBegun && request.KafkaTopic != "" {
@@ -64,7 +64,7 @@ func (s *Service) updateLog(ctx context.Context, name string, change func(*catal
 		if err != nil {
 			return catalog.Delta{}, err
 		}
-		if log.Deleting {
+		if log.Deleting || log.Closing {
 			return catalog.Delta{}, fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
 		}
 		changed := *log

@@ -53,19 +53,26 @@ func (s *Service) Restore(ctx context.Context, request *weirv1.RestoreRequest) (
 	if err != nil {
 		return nil, convertStoreError(err)
 	}
-	r := &restoration{
+	r := s.newRestoration(request, plan)
+	return r.response, cluster.ConvertError(r.run(ctx))
+}
+
+func (s *Service) newRestoration(request *weirv1.RestoreRequest, plan *restore.Plan) *restoration {
+	return &restoration{
 		Service: s, request: request, plan: plan, absent: map[int][]*restore.LogPlan{},
 		response: &weirv1.RestoreResponse{ClusterId: plan.Source.ClusterID()},
 	}
-	err = r.selectLogs(s.cluster.Catalog())
-	if err == nil && request.Confirm {
-		err = r.createLogs(ctx)
+}
+
+func (r *restoration) run(ctx context.Context) error {
+	if err := r.selectLogs(r.cluster.Catalog()); err != nil || !r.request.Confirm {
+		return err
 	}
-	if err == nil && request.Confirm {
-		err = r.waitForLeaders(ctx)
-		r.response.Restored = true
+	if err := r.createLogs(ctx); err != nil {
+		return err
 	}
-	return r.response, cluster.ConvertError(err)
+	r.response.Restored = true
+	return r.waitForLeaders(ctx)
 }
 
 func (s *Service) validateRestore(request *weirv1.RestoreRequest) error {
@@ -121,7 +128,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 			r.addWarning("the cluster has the internal log %q, so the members of its Kafka groups join again", name)
 			continue
 		default:
-			return fmt.Errorf("log %q %w; delete it, or restore it with --log and --as", name, catalog.ErrAlreadyExists)
+			return fmt.Errorf("log %q %w; delete it, or give the restored log another name with --as", name, catalog.ErrAlreadyExists)
 		}
 		if log.Warning != nil {
 			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
@@ -158,11 +165,11 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 func (r *restoration) isRestoredAlready(existing *catalog.Log, log *restore.LogPlan) bool {
 	origin := existing.Origin
 	switch {
-	case existing.Deleting || (origin == nil) != (log.Origin == nil):
+	case existing.Deleting || existing.Closing || (origin == nil) != (log.Origin == nil):
 		return false
 	case origin == nil:
 		// An empty log loses nothing, and this one uses none of its offsets.
-		return existing.FirstOffset > max(log.MaxOffset, log.Log.MinOffset())
+		return !log.IsDeleted && existing.FirstOffset > max(log.MaxOffset, log.Log.MinOffset())
 	case r.request.Log != "" || r.request.ToTimeUnixNanos != 0:
 		return origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID && origin.EndByte == log.Origin.EndByte
 	}

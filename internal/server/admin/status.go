@@ -198,7 +198,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 }
 
 func (b *statusBuilder) addLog(view *logView, health logHealth) {
-	if view.log.Deleting {
+	if view.log.Deleting || view.log.Closing {
 		b.deleting.add(view)
 		return
 	}

@@ -74,6 +74,7 @@ var methodRules = map[string]rule{
 
 	weirv1.AdminService_GetBackupStatus_FullMethodName: requireMonitor,
 	weirv1.AdminService_VerifyBackup_FullMethodName:    requireAdmin,
+	weirv1.AdminService_UndeleteLog_FullMethodName:     requireAdmin,
 	weirv1.AdminService_Restore_FullMethodName:         requireAdmin,
 
 	weirv1.AdminService_MoveReplica_FullMethodName:      requireAdmin,

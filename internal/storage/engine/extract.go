@@ -196,11 +196,23 @@ func (e *Engine) loadReadableKeys(state *apply.State, source *store.Store) []seq
 func (e *Engine) replayEntries(
 	id ids.LogID, state *apply.State, keys []sequencer.Key, destination *store.Store,
 ) error {
+	return e.visitReplayedFrames(id, state, keys, math.MaxUint64, func(chunk store.Chunk) (err error) {
+		if destination != nil {
+			_, err = destination.Write(chunk)
+		}
+		return err
+	})
+}
+
+// visitReplayedFrames advances state over the entries of log id in the WAL up to lastIndex, and passes their frames to visit.
+func (e *Engine) visitReplayedFrames(
+	id ids.LogID, state *apply.State, keys []sequencer.Key, lastIndex uint64, visit func(store.Chunk) error,
+) error {
 	sequenced, err := sequencer.RestoreState(state.CreateCheckpoint().Sequencer, keys)
 	if err != nil {
 		return err
 	}
-	for {
+	for state.Index < lastIndex {
 		entries, err := e.options.WAL.ReadEntriesInClass(e.selectReplayClass(id), id, state.Index+1, math.MaxUint64, replayChunkBytes)
 		if errors.Is(err, wal.ErrUnavailable) {
 			return nil
@@ -209,17 +221,18 @@ func (e *Engine) replayEntries(
 		}
 		chunk := store.Chunk{Start: state.Extent.End}
 		for _, entry := range entries {
+			if entry.Index > lastIndex {
+				break
+			}
 			replayed := checkpoint.CommittedEntry{Entry: entry}
 			if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
 				replayed.Result = sequenced.Sequence(entry.Index, entry.Term, entry.Data)
 			}
 			chunk.Frames = state.ApplyEntry(chunk.Frames, id, &replayed, entry.Data)
 		}
-		if destination == nil {
-			continue
-		}
-		if _, err := destination.Write(chunk); err != nil {
+		if err := visit(chunk); err != nil {
 			return err
 		}
 	}
+	return nil
 }

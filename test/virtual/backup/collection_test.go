@@ -12,7 +12,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/backup/bucket"
-	"github.com/saltmarsh/weir/internal/backup/collector"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -76,7 +75,7 @@ func TestTailObjectIsDeletedOnlyOnceSegmentObjectsCoverAllItsLogs(t *testing.T) 
 		collectAfter(c, 2*bucket.SegmentAge)
 		require.Equal(t, tails, selectObjects(c, "/tails/"), "an error permits no deletion")
 		c.ObjectStore.SetFault(storetest.Forward)
-		collectAfter(c, 2*collector.RestoreWindow)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
 		for key := range covered {
 			delete(tails, key)
 		}
@@ -93,7 +92,7 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 		}
 		// The logs are older than the window, and their records are not.
 		verifyBackup(t, c)
-		c.ObjectStore.AgeObjects(2 * collector.RestoreWindow)
+		c.ObjectStore.AgeObjects(2 * config.DefaultRestoreWindow)
 		for _, log := range []string{"deleted", "trimmed"} {
 			appendValues(t, c, log, 0, 60, 2000)
 		}
@@ -112,7 +111,7 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 		segments, trimmedBytes := selectObjects(c, "/segments/"), countBytes(selectObjects(c, trimmedDirectory))
 		require.NotEmpty(t, selectObjects(c, deletedDirectory))
 
-		collectAfter(c, collector.RestoreWindow-time.Hour)
+		collectAfter(c, config.DefaultRestoreWindow-time.Hour)
 		require.Equal(t, segments, selectObjects(c, "/segments/"))
 		successor := c.StartSuccessor()
 		restore(t, successor, &weirv1.RestoreRequest{ToTimeUnixNanos: toTime.UnixNano()})

@@ -105,7 +105,7 @@ func TestRestoreEndsBeforeDamagedRecords(t *testing.T) {
 
 		// The procedure of docs/backup.md.
 		require.ErrorContains(t, err, path.Base(key))
-		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy"})
+		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy", SkipUpload: true})
 		require.NoError(t, err)
 		c.ObjectStore.SetObject(key, nil)
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/backup/collector"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
@@ -91,7 +91,7 @@ func TestBackupFollowsARollbackToAnEarlierGeneration(t *testing.T) {
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "replaced", ToTimeUnixNanos: replacedTime.UnixNano()})
 		require.Equal(t, replaced, readValues(t, c, "replaced"))
 
-		collectAfter(c, 2*collector.RestoreWindow)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "collected"})
 		require.Equal(t, readValues(t, c, "log"), readValues(t, c, "collected"))
 
@@ -101,7 +101,7 @@ func TestBackupFollowsARollbackToAnEarlierGeneration(t *testing.T) {
 		}
 		directory := formatSegmentDirectory(t, c, "log")
 		objectCount := len(selectObjects(c, directory))
-		collectAfter(c, 2*collector.RestoreWindow)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
 		require.Less(t, len(selectObjects(c, directory)), objectCount, "the records of the present history expire")
 		verifyBackup(t, c)
 	})
@@ -116,7 +116,7 @@ func TestRestoreToATimeSelectsTheLogThatThenHadTheName(t *testing.T) {
 		c.ObjectStore.SetFault(rejectWrites)
 		first, firstTime := readValues(t, c, "log"), time.Now()
 		time.Sleep(time.Millisecond)
-		_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "log"})
+		_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "log", SkipUpload: true})
 		require.NoError(t, err)
 		c.CreateLogs(3, "log")
 		appendValues(t, c, "log", 10, 13, 100)

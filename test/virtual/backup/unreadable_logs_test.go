@@ -51,7 +51,7 @@ func TestUnreadableLogsDelayNoSegmentObjectOfOtherLogs(t *testing.T) {
 
 		// The procedure of docs/known-issues.md.
 		for _, log := range damagedLogs {
-			_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: log})
+			_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: log, SkipUpload: true})
 			require.NoError(t, err)
 		}
 		time.Sleep(maxLoss)

@@ -14,7 +14,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/internal/backup/collector"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -208,10 +207,10 @@ func TestBackupFollowsAForcedRecovery(t *testing.T) {
 			node.Start()
 		}
 		tails := selectObjects(c, "/tails/")
-		collectAfter(c, collector.RestoreWindow/2)
+		collectAfter(c, config.DefaultRestoreWindow/2)
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "former", ToTimeUnixNanos: formerTime.UnixNano()})
 		require.Len(t, readValues(t, c, "former"), 12)
-		collectAfter(c, collector.RestoreWindow)
+		collectAfter(c, config.DefaultRestoreWindow)
 		for key := range tails {
 			require.NotContains(t, c.ObjectStore.CopyObjects(), key)
 		}

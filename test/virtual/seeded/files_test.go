@@ -73,6 +73,8 @@ type walLocation struct {
 // fileChecker checks, at the creation of each masked file or manifest, that v0.3.0 can no longer run on its store.
 type fileChecker struct {
 	isUpgradeAllowed *atomic.Bool
+	// isRestoring means that a new log gets its first frames from a backup, where they follow the upgrade entry of their source.
+	isRestoring atomic.Bool
 
 	mutex sync.Mutex
 	// wals has the WAL of the directory in which each node has last created a file.
@@ -137,7 +139,7 @@ func (c *fileChecker) checkFormat(nodeName string, file storeFile) error {
 		if isCheckpointed, _, err := findUpgradeEntry(c.wals[nodeName], file.log); !isCheckpointed {
 			return errors.Join(errors.New("no durable checkpoint of the node covers the upgrade entry"), err)
 		}
-	case !c.hasMaskedFile[file.log]:
+	case !c.hasMaskedFile[file.log] && !c.isRestoring.Load():
 		// A replica may apply a committed entry before its own WAL has synced it.
 		hasEntry := func(location walLocation) bool {
 			_, isDurable, _ := findUpgradeEntry(location, file.log) // The WAL of one node may be damaged.

@@ -74,6 +74,7 @@ var actions = []action{
 	{"replace-volumes", 1, (*scenario).replaceVolumes},
 	{"replace-lost-majority", 1, (*scenario).replaceLostMajority},
 	{"restore-changed-cluster", 1, (*scenario).restoreChangedCluster},
+	{"undelete-log", 3, (*scenario).undeleteLog},
 }
 
 func TestSeeds(t *testing.T) {

@@ -535,7 +535,9 @@ type Log struct {
 	// Set from cluster version 4 on, during a move that has begun with a loan.
 	MinVoterCount uint32 `protobuf:"varint,23,opt,name=min_voter_count,json=minVoterCount,proto3" json:"min_voter_count,omitempty"`
 	// Set from cluster version 4 on.
-	Origin        *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Set from cluster version 4 on.
+	Closing       bool `protobuf:"varint,41,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +752,13 @@ func (x *Log) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Log) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 type Origin struct {
@@ -1329,7 +1338,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xdd\a\n" +
+	" \x01(\tR\fkafkaAddress\"\xf7\a\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1362,7 +1371,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"homeVoters\x12%\n" +
 	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12&\n" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
-	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\"\xfd\x01\n" +
+	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
+	"\aclosing\x18) \x01(\bR\aclosing\"\xfd\x01\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +

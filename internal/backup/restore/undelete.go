@@ -1,0 +1,42 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// PlanUndelete plans the last log called request.Log that current has deleted, or the one with logID unless that is 0. source is
+// the backup of the cluster of current.
+func PlanUndelete(ctx context.Context, source *bucket.Bucket, current *catalog.State, request Request, logID ids.LogID) (*Plan, error) {
+	deletions, err := source.ListDeletions(ctx, request.Log)
+	if err != nil {
+		return nil, err
+	}
+	plan := &Plan{Source: source, Latest: current, request: request}
+	isListed := map[ids.LogID]bool{}
+	for _, deletion := range deletions {
+		if isListed[deletion.Log] || !current.IsLogDeleted(deletion.Log) {
+			continue
+		}
+		isListed[deletion.Log] = true
+		if len(plan.Logs) > 0 || (logID != 0 && deletion.Log != logID) {
+			plan.OtherDeletedLogs = append(plan.OtherDeletedLogs, deletion.Log)
+			continue
+		}
+		log, err := source.ReadDeletion(ctx, deletion)
+		if err != nil {
+			return nil, err
+		} else if log.Name == request.Log {
+			plan.Logs = []LogPlan{{RestoreSource: catalog.RestoreSource{Log: log, IsDeleted: true}}}
+		}
+	}
+	if len(plan.Logs) == 0 {
+		return nil, fmt.Errorf("%w: the backup has no such deletion of %q, and other deleted logs of that name have the IDs %v; "+
+			"if the object store has missed the deletion, use 'weir restore' with --to-time", catalog.ErrLogNotFound, request.Log, plan.OtherDeletedLogs)
+	}
+	return plan, plan.planLogs(ctx)
+}
