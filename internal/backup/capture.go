@@ -24,6 +24,7 @@ type ledLog struct {
 	// nextOffset, uploadedOffset and retention are committed. On a full disk, apply may never reach their entries.
 	nextOffset, uploadedOffset uint64
 	retention                  sequencer.Retention
+	keyUpload                  sequencer.KeyUpload
 }
 
 func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
@@ -36,7 +37,7 @@ func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
 	led := make(map[ids.LogID]ledLog, len(logs))
 	if len(logs) > 0 {
 		local.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
-			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset, status.Settings.Retention}
+			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset, status.Settings.Retention, status.KeyUpload}
 		})
 	}
 	return led

@@ -129,6 +129,9 @@ func (s *Service) restoreReplica(
 		return err
 	}
 	err = s.importFrames(ctx, local, log, state)
+	if err == nil {
+		err = s.restoreKeyFiles(ctx, local, log.ID, state)
+	}
 	readers.Release(1)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ const (
 	jobCheck job = iota
 	jobTails
 	jobSegments
+	jobKeys
 	jobDeletion
 	jobCatalog
 	jobCollection
@@ -30,9 +31,8 @@ const (
 )
 
 var jobNames = [jobCount]string{
-	"check the object store", "upload a tail object", "upload a segment object", "upload the end of a deleted log",
-	"upload the catalog", "delete old objects",
-	"restore a replica",
+	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
+	"upload the end of a deleted log", "upload the catalog", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.

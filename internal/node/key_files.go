@@ -100,3 +100,14 @@ func (n *Node) adoptKeyFiles(log ids.LogID, salvaged *checkpoint.Checkpoint, isI
 	salvaged.Sequencer = state.Encode(nil)
 	return nil
 }
+
+// SetKeyBackup is keyfiles.Manager.SetBackup.
+func (n *Node) SetKeyBackup(backup keyfiles.Backup) { n.keyFiles.SetBackup(backup) }
+
+// FindKeyFiles returns the key files of the local replica of log, or engine.ErrUnknownLog.
+func (n *Node) FindKeyFiles(log ids.LogID) (*keyfiles.Log, error) {
+	if files := n.keyFiles.FindLog(log); files != nil {
+		return files, nil
+	}
+	return nil, engine.ErrUnknownLog
+}

@@ -55,6 +55,13 @@ func WriteKeyFile(t *testing.T, digits ...string) string {
 // SetFault makes fault handle all further requests. storetest.Forward ends that.
 func (s *ObjectStore) SetFault(fault storetest.Fault) { s.fault.Store(&fault) }
 
+// SuspendFaults forwards all requests until resume is called.
+func (s *ObjectStore) SuspendFaults() (resume func()) {
+	fault := s.fault.Load()
+	s.SetFault(storetest.Forward)
+	return func() { s.fault.Store(fault) }
+}
+
 func (c *Cluster) connectObjectStore(store *ObjectStore) {
 	c.ObjectStore = store
 	process := c.Network.StartProcess(ObjectStoreHost)

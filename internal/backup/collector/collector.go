@@ -65,7 +65,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	errs = append(errs, c.collectTails(ctx, p), target.DeleteProbes(ctx, now.Add(-expiryInterval)))
 	if now.Sub(c.expiryTime).Abs() >= expiryInterval && p.boundary != nil {
 		c.expiryTime = now
-		errs = append(errs, p.deleteExpiredSegments(ctx))
+		errs = append(errs, p.deleteExpiredKeys(ctx), p.deleteExpiredSegments(ctx))
 	}
 	return errors.Join(errs...)
 }

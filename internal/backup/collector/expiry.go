@@ -61,6 +61,9 @@ func (p *pass) deleteDeletions(ctx context.Context) error {
 
 // deleteLog deletes all objects that have only log.
 func (p *pass) deleteLog(ctx context.Context, log ids.LogID) error {
+	if err := p.bucket.DeleteKeyObjects(ctx, log); err != nil {
+		return err
+	}
 	return p.deleteSegments(ctx, log, func(bucket.Range) (bool, error) { return true, nil })
 }
 
@@ -107,7 +110,7 @@ func mayExpire(log *catalog.Log) bool {
 func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, error) {
 	var base bucket.Range
 	var firstOffset uint64
-	return func(segment bucket.Range) (isExpired bool, err error) {
+	return func(segment bucket.Range) (bool, error) {
 		if base.CheckpointIndex != 0 && segment.History == base.History {
 			return segment.End.Offset <= firstOffset, nil
 		} else if base.CheckpointIndex != 0 && p.supersedes(base, segment) {
@@ -116,24 +119,25 @@ func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, er
 		base = bucket.Range{}
 		if segment.CheckpointIndex != 0 && segment.StoreTime.Before(p.horizon) {
 			base = segment
-			firstOffset, err = p.readFirstOffset(ctx, base)
+			state, err := p.readState(ctx, base)
+			if err != nil {
+				return false, err
+			}
+			firstOffset = state.FirstOffset()
 		}
-		return false, err
+		return false, nil
 	}
 }
 
-func (p *pass) readFirstOffset(ctx context.Context, segment bucket.Range) (uint64, error) {
+// readState returns the sequencer's state in the checkpoint of segment.
+func (p *pass) readState(ctx context.Context, segment bucket.Range) (*sequencer.AppliedState, error) {
 	encoded, err := p.bucket.ReadCheckpoint(ctx, segment)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	decoded, err := checkpoint.Decode(encoded)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	state, err := sequencer.DecodeAppliedState(decoded.Sequencer)
-	if err != nil {
-		return 0, err
-	}
-	return state.FirstOffset(), nil
+	return sequencer.DecodeAppliedState(decoded.Sequencer)
 }

@@ -23,7 +23,7 @@ type LogPlan struct {
 	Err error
 	// Warning, unless it is nil, is why an earlier state than the requested one is restored.
 	Warning error
-	// MayLoseKeys means that the source may have had live idempotency keys below FirstOffset, which no backup has.
+	// MayLoseKeys means that the source may have had live idempotency keys below FirstOffset, which no key object has.
 	MayLoseKeys bool
 }
 
@@ -57,7 +57,7 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 	}
 	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
 	plan.IsWhole = plan.IsDeleted && state.minOpenHistoryID > p.Latest.HistoryID() && plan.Warning == nil
-	plan.MayLoseKeys = state.mayLoseKeys
+	plan.MayLoseKeys = state.MayLoseKeys()
 	plan.SizeBytes = state.Extent.End.Byte - state.Start.Byte
 	plan.Origin = &catalog.Origin{
 		StoreURL: p.request.StoreURL, ClusterID: p.Source.ClusterID(), LogID: plan.Log.ID, HistoryNonce: state.stream.History.Nonce,

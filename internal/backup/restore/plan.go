@@ -85,6 +85,7 @@ func (p *Plan) planLogs(ctx context.Context) error {
 			state, err := p.planLog(ctx, index, log)
 			if state != nil && p.request.ReadConcurrency > 0 {
 				err = state.ReadFrames(ctx, state.Start, func(store.Chunk) error { return nil })
+				err = cmp.Or(err, state.verifyKeys(ctx))
 			}
 			if err != nil && !isLoss(err) {
 				return fmt.Errorf("log %q: %w", log.Log.Name, err)

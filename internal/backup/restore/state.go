@@ -30,8 +30,7 @@ type State struct {
 	stream *bucket.Stream
 	// baseIndex is that of the uploaded checkpoint from which the state was built, or 0.
 	baseIndex uint64
-	// mayLoseKeys means that records which retention has removed may have had live idempotency keys.
-	mayLoseKeys bool
+	keys      keyPlan
 	// minOpenHistoryID is the sequencer.Settings.MinOpenHistoryID of the checkpoint.
 	minOpenHistoryID uint64
 }
@@ -91,6 +90,9 @@ var errReplayEnded = errors.New("the replay has reached its last frame")
 
 // finish advances s over the following frames for which isIncluded is true, and begins another history.
 func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(store.FrameInfo) bool) error {
+	if err := s.planKeys(ctx); err != nil {
+		return err
+	}
 	replay, hasFrames := apply.StartReplay(s.State), false
 	// A header waits for the frame after it, because no segment is empty.
 	var header *store.FrameInfo
@@ -122,7 +124,7 @@ func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(stor
 		s.State = replay.Finish(index)
 	}
 	s.Index, s.Term = index, raft.ComputeFirstTerm(uint64(s.stream.History.Generation)+1)
-	s.mayLoseKeys = s.Sequencer.HasFiledKeys() && s.Sequencer.KeyFloor() < s.Sequencer.FirstOffset()
+	s.Sequencer.FileRecentKeys(&s.LastKey)
 	s.Sequencer.EndHistory()
 	return nil
 }

@@ -41,6 +41,8 @@ type KeyFileState struct {
 	// Nonce, Floor and End are sequencer.State's KeyFileNonce, KeyFloor and KeyFileEnd.
 	Nonce, Floor, End uint64
 	Window            time.Duration
+	// HistoryNonce identifies the log's key objects.
+	HistoryNonce uint64
 	// Term is that of the replica, and identifies the log's history to peers.
 	Term     uint64
 	IsLeader bool
@@ -78,7 +80,7 @@ type keyFileState struct {
 func (r *Replica) GetKeyFileState() KeyFileState {
 	return KeyFileState{
 		Nonce: r.state.KeyFileNonce(), Floor: r.state.KeyFloor(), End: r.state.KeyFileEnd(), Window: r.state.Settings().KeyWindow,
-		Term: r.core.Term(), IsLeader: r.isLeader(), IsDeferred: r.defersHistory(),
+		HistoryNonce: r.state.HistoryNonce(), Term: r.core.Term(), IsLeader: r.isLeader(), IsDeferred: r.defersHistory(),
 	}
 }
 

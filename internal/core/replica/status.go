@@ -64,6 +64,8 @@ type Status struct {
 	Settings sequencer.Settings
 	// UploadedOffset is the end of the records that the log knows to be in the object store.
 	UploadedOffset uint64
+	// KeyUpload is the zero value unless a key object is due.
+	KeyUpload sequencer.KeyUpload
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
@@ -170,6 +172,7 @@ func (r *Replica) Status() Status {
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()
 		status.UploadedOffset = r.state.Uploads().GetEnd().Offset
+		status.KeyUpload = r.state.PlanKeyUpload()
 	}
 	if r.apply.isApplying {
 		status.ApplyBehind = r.host.Now() - r.apply.behindTime

@@ -7,7 +7,8 @@ import "github.com/saltmarsh/weir/internal/core/sequencer"
 // so the caller repeats it until the log has the marks. Marks that are committed already cost no entry.
 func (r *Replica) RecordUploads(historyNonce uint64, uploads sequencer.Uploads) {
 	committed := r.state.Uploads()
-	hasLaterMark := uploads.Tail.IsAfter(committed.Tail) || uploads.Segment.IsAfter(committed.Segment)
+	hasLaterMark := uploads.Tail.IsAfter(committed.Tail) || uploads.Segment.IsAfter(committed.Segment) ||
+		uploads.KeyOffset > committed.KeyOffset
 	if hasLaterMark && r.isLeader() && r.state.HasHistory(r.core.Term()) && !r.HasPendingMaintenance() {
 		r.proposeControl(r.host.Now(), sequencer.EncodeUploads(historyNonce, uploads))
 	}

@@ -66,13 +66,17 @@ func (s *logState) executeFileKeys(payload *Payload) {
 		return
 	}
 	files := &s.keyFiles
-	if files.nonce == 0 {
-		files.nonce = max(s.history.nonce, 1)
-	}
+	s.assignKeyFileNonce()
 	if payload.ExpectedOffset == files.end {
 		s.raiseRecentKeyFloor()
 	}
 	s.raiseKeyFileEnd(binary.LittleEndian.Uint64(payload.Body))
+}
+
+func (s *logState) assignKeyFileNonce() {
+	if s.keyFiles.nonce == 0 {
+		s.keyFiles.nonce = max(s.history.nonce, 1)
+	}
 }
 
 func (s *logState) raiseKeyFileEnd(end uint64) {

@@ -33,6 +33,8 @@ type Uploads struct {
 	Tail, Segment UploadMark
 	// TailStartTime is the leader's wall clock, in Unix nanoseconds, since which HasUncoveredTail holds for this Segment.
 	TailStartTime int64
+	// KeyOffset is how far key objects reach from KeyFloor without a gap.
+	KeyOffset uint64
 }
 
 // HasUncoveredTail reports whether some state of the log is only in tail objects.
@@ -46,7 +48,7 @@ func (u Uploads) GetEnd() UploadMark {
 	return u.Segment
 }
 
-// Merge returns u with each mark of other that is later, as of the wall clock now. Neither mark ever moves back.
+// Merge returns u with each mark of other that is later, as of the wall clock now. No mark ever moves back.
 func (u Uploads) Merge(other Uploads, now int64) Uploads {
 	if !u.HasUncoveredTail() || other.Segment.IsAfter(u.Segment) {
 		u.TailStartTime = now
@@ -57,6 +59,7 @@ func (u Uploads) Merge(other Uploads, now int64) Uploads {
 	if other.Segment.IsAfter(u.Segment) {
 		u.Segment = other.Segment
 	}
+	u.KeyOffset = max(u.KeyOffset, other.KeyOffset)
 	return u
 }
 
@@ -75,12 +78,10 @@ func (s *logState) ComputeUploadHash() uint64 {
 }
 
 // EndHistory prepares a restored state for another cluster, whose first entry then begins a history and sets all settings.
-// A backup has no key files, so the state forgets the keys whose records retention has removed.
 func (s *AppliedState) EndHistory() {
 	s.formerUploads = UploadedHistory{}
 	s.settings.MinOpenHistoryID = 0
 	s.history.term, s.uploads = 0, Uploads{}
-	s.keyCutoff.firstOffset = max(s.KeyFloor(), s.firstOffset)
 }
 
 // EncodeUploads returns the payload that merges uploads into those of the log, unless its history is not historyNonce.
@@ -91,17 +92,17 @@ func EncodeUploads(historyNonce uint64, uploads Uploads) []byte {
 func (s *logState) recordUploads(payload *Payload) {
 	decoder := stateDecoder{data: payload.Body}
 	nonce, uploads := decoder.readUint(), decoder.readUploads()
-	if !decoder.failed && nonce == s.history.nonce && uploads.GetEnd().Offset <= s.end.offset {
+	if !decoder.failed && nonce == s.history.nonce && max(uploads.GetEnd().Offset, uploads.KeyOffset) <= s.end.offset {
 		s.uploads = s.uploads.Merge(uploads, payload.Timestamp)
 		s.dropCopiedUploads()
 	}
 }
 
 // limitToUploads lowers the offset that retention may reach. Segment objects are written from a replica's disk, so the
-// records that only tail objects have must stay there.
+// records that only tail objects have must stay there. So must those whose keys no key object has.
 func (s *logState) limitToUploads(trimLimit uint64, policy Policy) uint64 {
 	if policy.WaitsForUploads {
-		return min(trimLimit, s.uploads.Segment.Offset)
+		return min(trimLimit, s.uploads.Segment.Offset, s.FindFirstUnsavedKeyOffset())
 	}
 	return trimLimit
 }
@@ -111,7 +112,7 @@ func appendUploads(data []byte, uploads *Uploads) []byte {
 	if *uploads == (Uploads{}) {
 		return appendVarints(data, 0)
 	}
-	data = appendVarints(data, 1, uint64(uploads.TailStartTime))
+	data = appendVarints(data, 1, uint64(uploads.TailStartTime), uploads.KeyOffset)
 	for _, m := range [...]UploadMark{uploads.Tail, uploads.Segment} {
 		data = appendVarints(data, m.Byte, m.Offset, uint64(m.Timestamp), m.Hash, m.Index, m.StateHash)
 	}
@@ -122,7 +123,7 @@ func (d *stateDecoder) readUploads() Uploads {
 	if d.readUint() == 0 {
 		return Uploads{}
 	}
-	return Uploads{TailStartTime: int64(d.readUint()), Tail: d.readUploadMark(), Segment: d.readUploadMark()}
+	return Uploads{TailStartTime: int64(d.readUint()), KeyOffset: d.readUint(), Tail: d.readUploadMark(), Segment: d.readUploadMark()}
 }
 
 func (d *stateDecoder) readUploadMark() UploadMark {

@@ -1,7 +1,7 @@
 // Package keyfiles maintains the key files of a node's replicas, and is their replica.KeyFiles.
 //
 // Each replica has a directory of its own, so a file never outlives the history that it belongs to. A replica writes each file from
-// the keys in its memory. It gets a range that it has missed, or whose file is damaged, from a peer or from its own records.
+// the keys in its memory. It gets a range that it has missed, or whose file is damaged, from a peer, from its own records or from the backup.
 //
 // # Goroutines
 //
@@ -11,6 +11,6 @@
 // # Invariants
 //
 //   - A replica's files hold only keys of its own history. Log.AcceptLoss removes those beyond the end of a forced recovery.
-//   - Only Log.AcceptLoss writes a file that may lack a live key of its range.
+//   - Only Log.AcceptLoss and Log.Restore write a file that may lack a live key of its range.
 //   - Memory is bounded by Config.FilterBytes and Config.QueueBytes. A write that does not fit becomes a missing range.
 package keyfiles

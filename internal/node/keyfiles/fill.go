@@ -1,6 +1,6 @@
 package keyfiles
 
-// This file adds the ranges that a replica has missed or lost, from a peer or from its own records.
+// This file adds the ranges that a replica has missed or lost, from a peer, from its own records or from the backup.
 
 import (
 	"context"
@@ -49,6 +49,7 @@ func (l *Log) fillMissingRanges(ctx context.Context, canRebuild bool) error {
 		for _, missing := range l.findMissingRanges() {
 			err = errors.Join(err, l.rebuildRange(ctx, missing, false))
 		}
+		err = errors.Join(err, l.downloadMissingRanges(ctx))
 	}
 	if missing := l.findMissingRanges(); len(missing) > 0 {
 		return errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), err)
@@ -109,12 +110,11 @@ func (l *Log) copyFile(fetch Fetch, offsets keyindex.Range, output io.Writer) er
 // rebuildRange writes files for the end of offsets, as far back as the local records reach. If isLossAccepted, the last file also
 // claims the rest of offsets.
 func (l *Log) rebuildRange(ctx context.Context, offsets keyindex.Range, isLossAccepted bool) error {
-	set := l.set.Load()
 	var keys []sequencer.Key
 	var writeErr error
 	writeKeys := func(start uint64) error {
 		if start < offsets.End {
-			writeErr = l.writeFile(ctx, iosched.Snapshot, set, keyindex.Range{Start: start, End: offsets.End}, keys)
+			writeErr = l.writeFile(ctx, iosched.Snapshot, keyindex.Range{Start: start, End: offsets.End}, keyindex.SortKeys(keys))
 		}
 		offsets.End, keys = start, keys[:0]
 		return writeErr

@@ -159,7 +159,7 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	for _, file := range queue {
 		if start := max(file.Start, floor); set.GetCoveredEnd(start) < file.End {
 			// The log stops unless this keeps up. In iosched.Apply, the keys of small records would take the share of the segments.
-			if err := l.writeFile(ctx, iosched.WAL, set, keyindex.Range{Start: file.Start, End: file.End}, file.Keys); err != nil {
+			if err := l.writeFile(ctx, iosched.WAL, keyindex.Range{Start: file.Start, End: file.End}, keyindex.SortKeys(file.Keys)); err != nil {
 				return err
 			}
 		}
@@ -171,16 +171,8 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	return nil
 }
 
-// writeFile reorders keys.
-func (l *Log) writeFile(ctx context.Context, class iosched.Class, set *keyindex.Set, offsets keyindex.Range, keys []sequencer.Key) error {
-	slices.SortFunc(keys, keyindex.CompareKeys)
-	err := set.WriteFile(ctx, class, offsets, func(yield func(sequencer.Key, error) bool) {
-		for _, key := range keys {
-			if !yield(key, nil) {
-				return
-			}
-		}
-	})
+func (l *Log) writeFile(ctx context.Context, class iosched.Class, offsets keyindex.Range, keys keyindex.KeySequence) error {
+	err := l.set.Load().WriteFile(ctx, class, offsets, keys)
 	if err == nil {
 		l.requestMerge()
 	}

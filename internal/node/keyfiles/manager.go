@@ -73,6 +73,8 @@ type Manager struct {
 	searchedKeyCount, peerSearchCount                         atomic.Int64
 	// isDiskSlow means that the last search has taken peerSearchDelay. The next ones then ask the peers at once.
 	isDiskSlow atomic.Bool
+	// backup is nil until SetBackup.
+	backup atomic.Pointer[Backup]
 
 	// rootMutex guards isRootDurable.
 	rootMutex     iolock.Mutex

@@ -34,6 +34,7 @@ func (l *Log) AcceptLoss(ctx context.Context, state replica.KeyFileState, endOff
 	// A replica on loan has fetched nothing, and another holder may be reachable. The records are the next choice.
 	if len(l.findMissingRanges()) > 0 {
 		_ = l.fetchMissingRanges(ctx)
+		_ = l.downloadMissingRanges(ctx)
 	}
 	if err := set.RemoveKeysFrom(ctx, iosched.Snapshot, endOffset); err != nil {
 		return err

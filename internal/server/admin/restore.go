@@ -139,7 +139,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		r.names, response.Logs = append(r.names, name), append(response.Logs, description)
 	}
 	if len(namesWithoutKeys) > 0 {
-		r.addWarning("%d logs, such as %q, lose the idempotency keys of the records that retention has removed; "+
+		r.addWarning("%d logs, such as %q, may lose idempotency keys of records that retention has removed, because no key object has them; "+
 			"a repeat of those appends is stored again", len(namesWithoutKeys), namesWithoutKeys[0])
 	}
 	response.LogCount, response.FailureCount = uint32(len(r.names)), uint32(len(failures))

@@ -16,7 +16,7 @@ func (s *State) LoadKeys(source *store.Store) ([]sequencer.Key, error) {
 
 // LoadKeysFrom is LoadKeys without the keys below firstOffset.
 func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
-	firstOffset = max(firstOffset, s.FirstKeyOffset, s.Sequencer.FirstOffset(), s.Sequencer.RecentKeyFloor())
+	firstOffset = max(firstOffset, s.FindFirstRecentKeyOffset())
 	if !s.Sequencer.IsKeyRecent(&s.LastKey) {
 		return nil, nil
 	}
@@ -45,6 +45,19 @@ func (s *State) LoadKeysFrom(source *store.Store, firstOffset uint64) ([]sequenc
 	}
 	slices.Reverse(keys)
 	return keys, nil
+}
+
+// FindFirstRecentKeyOffset returns an offset below which no key is recent. It is the end of the log if none is.
+func (s *State) FindFirstRecentKeyOffset() uint64 {
+	if !s.Sequencer.IsKeyRecent(&s.LastKey) {
+		return s.Extent.End.Offset
+	}
+	return max(s.FirstKeyOffset, s.Sequencer.FirstOffset(), s.Sequencer.RecentKeyFloor())
+}
+
+// FindFirstRequiredKeyOffset returns the offset from which the log needs its frames for their keys: those are recent, or in no key object.
+func (s *State) FindFirstRequiredKeyOffset() uint64 {
+	return min(s.FindFirstRecentKeyOffset(), s.Sequencer.FindFirstUnsavedKeyOffset())
 }
 
 // AnnotateKeys returns what LoadKeys needs of a missing range, given its part of the result. It is nil if no key is recent.

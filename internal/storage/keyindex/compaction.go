@@ -21,7 +21,7 @@ func (s *Set) Compact(ctx context.Context, class iosched.Class, window time.Dura
 	if err == nil {
 		isRepeatNeeded, err = s.mergeNextFiles(ctx, class, window)
 	}
-	if errors.Is(err, errRemoved) {
+	if errors.Is(err, ErrRemoved) {
 		return true, nil
 	}
 	return isRepeatNeeded, err

@@ -16,8 +16,8 @@ const (
 	temporarySuffix = ".tmp"
 )
 
-// errRemoved means that a file has left its Set during the call, which must choose its files again.
-var errRemoved = errors.New("key file was removed")
+// ErrRemoved means that a file has left its Set during the call, which must choose its files again. Only ScanKeys returns it.
+var ErrRemoved = errors.New("key file was removed")
 
 // file is one key file of a Set.
 type file struct {
@@ -62,7 +62,7 @@ func (f *file) recordError(err error) error {
 	case err == nil:
 		return nil
 	case f.isRemoved.Load():
-		return errRemoved
+		return ErrRemoved
 	case errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err):
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -54,7 +54,7 @@ func (s *Set) Lookup(ctx context.Context, required Range, hashes []sequencer.Key
 		}
 		search := batchSearch{hashes: hashes, order: order, keys: make([]sequencer.Key, len(hashes))}
 		err := s.searchCover(ctx, cover, &search)
-		if errors.Is(err, errRemoved) || errors.Is(err, ErrCorrupt) {
+		if errors.Is(err, ErrRemoved) || errors.Is(err, ErrCorrupt) {
 			continue
 		} else if err != nil {
 			return nil, 0, err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -42,13 +41,8 @@ func (s *Set) copyKeysBefore(ctx context.Context, class iosched.Class, f *file, 
 	}
 	source := &scanner{reader: s.newBulkReader(ctx, class, f), partitions: stored.partitions}
 	defer source.close()
-	return s.WriteFile(ctx, class, Range{f.Start, endOffset}, func(yield func(sequencer.Key, error) bool) {
-		for key, err := range mergeKeys([]*scanner{source}) {
-			if (err != nil || key.Offset < endOffset) && !yield(key, err) {
-				return
-			}
-		}
-	})
+	kept := Range{f.Start, endOffset}
+	return s.WriteFile(ctx, class, kept, SelectKeys(mergeKeys([]*scanner{source}), kept))
 }
 
 // DescribeDirectory returns the nonce of the files in path, and the offsets from the start of the first to the end of the last. Both

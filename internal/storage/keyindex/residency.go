@@ -110,7 +110,7 @@ func (s *Set) loadFiles(ctx context.Context, class iosched.Class, files []*file)
 	for _, residency := range []Residency{IndexesResident, FiltersResident} {
 		for _, f := range files {
 			isLoaded, err := s.loadFile(ctx, class, f, residency)
-			if !errors.Is(err, errRemoved) {
+			if !errors.Is(err, ErrRemoved) {
 				isComplete = isComplete && isLoaded
 				errs = append(errs, err)
 			}

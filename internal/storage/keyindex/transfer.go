@@ -32,7 +32,7 @@ func (s *Set) ExportFile(ctx context.Context, class iosched.Class, offsets Range
 			return &Export{source: source, sizeBytes: stored.fileBytes}, nil
 		}
 		source.close()
-		if err := f.recordError(err); !errors.Is(err, errRemoved) {
+		if err := f.recordError(err); !errors.Is(err, ErrRemoved) {
 			return nil, err
 		}
 	}

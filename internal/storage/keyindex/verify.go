@@ -14,7 +14,7 @@ import (
 func (s *Set) Verify(ctx context.Context, class iosched.Class) error {
 	var errs []error
 	for _, f := range s.getFiles() {
-		if err := s.verifyFile(ctx, class, f); !errors.Is(err, errRemoved) {
+		if err := s.verifyFile(ctx, class, f); !errors.Is(err, ErrRemoved) {
 			errs = append(errs, err)
 		}
 	}

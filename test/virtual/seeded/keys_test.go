@@ -85,6 +85,7 @@ func (s *scenario) repeatKeys() {
 	}
 	s.restoreHealth()
 	s.WaitUntil("every repeated key is answered", func(context.Context) error { return s.checkRepeats(publisher, log, keys) })
+	s.checkRestoredKeys(publisher, log, keys)
 	s.setKeyWindow(log, idempotencyWindow)
 }
 

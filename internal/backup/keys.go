@@ -1,0 +1,111 @@
+package backup
+
+// This file uploads the key files of the logs that the node leads, and gives a restored replica its own.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/restore"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/keyindex"
+)
+
+// keyObjectDivisor is the part of budget.Backup that one key object may take.
+const keyObjectDivisor = 16
+
+// keyUploader is the state of one goroutine.
+type keyUploader struct {
+	*Service
+	// uploaded has how far this node's key objects reach, until the log has committed that.
+	uploaded map[ids.LogID]sequencer.KeyUpload
+}
+
+// newKeyUploader returns a job that writes the key objects that are due.
+func (s *Service) newKeyUploader() func(context.Context, *bucket.Bucket) error {
+	return (&keyUploader{Service: s, uploaded: map[ids.LogID]sequencer.KeyUpload{}}).uploadDueKeys
+}
+
+// uploadDueKeys ends early only after a failure of the object store.
+func (u *keyUploader) uploadDueKeys(ctx context.Context, target *bucket.Bucket) (logErr error) {
+	local := u.member.Node()
+	if local == nil {
+		return nil
+	}
+	local.SetKeyBackup(target)
+	led := u.listLedLogs(local)
+	maps.DeleteFunc(u.uploaded, func(log ids.LogID, uploaded sequencer.KeyUpload) bool {
+		due := led[log].keyUpload
+		return due.HistoryNonce != uploaded.HistoryNonce || due.Start < uploaded.Start || due.Start >= uploaded.End
+	})
+	for log, state := range led {
+		if uploaded, found := u.uploaded[log]; found {
+			local.RecordUploads(log, uploaded.HistoryNonce, sequencer.Uploads{KeyOffset: uploaded.End})
+		} else if state.keyUpload != (sequencer.KeyUpload{}) {
+			readErr, storeErr := u.uploadKeys(ctx, target, local, log, state)
+			if storeErr != nil {
+				return storeErr
+			}
+			logErr = cmp.Or(logErr, wrapReadError(log, readErr))
+		}
+	}
+	return logErr
+}
+
+func (u *keyUploader) uploadKeys(
+	ctx context.Context, target *bucket.Bucket, local *node.Node, log ids.LogID, state ledLog,
+) (readErr, storeErr error) {
+	files, err := local.FindKeyFiles(log)
+	due := state.keyUpload
+	history := bucket.History{Generation: raft.GetTermGeneration(state.term), Nonce: due.HistoryNonce}
+	remaining := keyindex.Range{Start: due.Start, End: due.End}
+	putKeys := func(offsets keyindex.Range, keys keyindex.KeySequence) error {
+		var scanErr error
+		err := target.PutKeys(ctx, log, history, offsets, func(yield func(sequencer.Key, error) bool) {
+			keys(func(key sequencer.Key, err error) bool {
+				scanErr = err
+				return yield(key, err)
+			})
+		}, int(u.budgetBytes/keyObjectDivisor))
+		if err == nil {
+			remaining.Start = offsets.End
+			u.uploaded[log] = sequencer.KeyUpload{HistoryNonce: due.HistoryNonce, Start: due.Start, End: offsets.End}
+			local.RecordUploads(log, due.HistoryNonce, sequencer.Uploads{KeyOffset: offsets.End})
+		} else if scanErr == nil {
+			storeErr = err
+		}
+		return err
+	}
+	for err == nil && remaining.Start < remaining.End && local.Leader(log) == u.member.NodeID() {
+		err = files.ScanKeys(ctx, remaining, bucket.KeyBatchCount, putKeys)
+	}
+	if errors.Is(err, keyindex.ErrRemoved) {
+		return nil, nil // The next round reads the result of that merge.
+	}
+	return err, storeErr
+}
+
+// restoreKeyFiles must succeed before the empty replica of log installs state.
+func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids.LogID, state *restore.State) error {
+	files, err := local.FindKeyFiles(log)
+	if err != nil {
+		return err
+	}
+	if state.MayLoseKeys() {
+		s.logger.Warn("restoring a log without some idempotency keys, which have no key object and no record", "log", log)
+	}
+	required := replica.KeyFileState{
+		Nonce: state.Sequencer.KeyFileNonce(), Floor: state.Sequencer.KeyFloor(), End: state.Sequencer.RecentKeyFloor(),
+		Window: state.Sequencer.Settings().KeyWindow,
+	}
+	return files.Restore(ctx, required, func(offsets keyindex.Range, write keyindex.KeyWriter) error {
+		return state.ReadKeys(ctx, offsets, write)
+	})
+}
