@@ -16,6 +16,7 @@ var orderedAdminMethods = map[string]bool{
 	weirv1.AdminService_CreateLogs_FullMethodName:       true,
 	weirv1.AdminService_UpdateLog_FullMethodName:        true,
 	weirv1.AdminService_DeleteLog_FullMethodName:        true,
+	weirv1.AdminService_TrimLog_FullMethodName:          true,
 	weirv1.AdminService_MoveReplica_FullMethodName:      true,
 	weirv1.AdminService_RecoverLog_FullMethodName:       true,
 	weirv1.AdminService_DrainNode_FullMethodName:        true,

@@ -23,6 +23,8 @@ type logProgress struct {
 	endByte uint64
 	// retention is ledLog.retention in the last round of tail objects.
 	retention sequencer.Retention
+	// requestedOffset is the highest of Service.RequestSegment.
+	requestedOffset uint64
 	// settledIndex is an applied index at which the log needs no tail object and no entry, or 0.
 	settledIndex uint64
 	// segmentTime is the earliest time of the next segment upload. isUploadingSegment excludes a concurrent one.
@@ -44,7 +46,8 @@ func (p *logProgress) needsSegment(now time.Time) bool {
 	maxAge := min(cmp.Or(p.retention.MaxAge, 2*bucket.SegmentAge)/2, bucket.SegmentAge)
 	// A step of the wall clock can only move the upload.
 	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
-	return p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld)
+	return p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld) ||
+		p.requestedOffset > p.uploads.Segment.Offset
 }
 
 // progressTable has the logs that the node leads.

@@ -24,6 +24,7 @@ type kafkaRunner struct {
 	// classPath has Kafka's client and tools, and propertiesPath their settings.
 	classPath      string
 	propertiesPath string
+	nodeLogPaths   []string
 }
 
 func startKafkaCluster(t *testing.T) kafkaRunner {
@@ -36,11 +37,14 @@ func startKafkaCluster(t *testing.T) kafkaRunner {
 			environment...), brokers: strings.Join(brokers, ","),
 		classPath: filepath.Join(directory, "*"), propertiesPath: filepath.Join(directory, "client.properties"),
 	}
+	for _, node := range cluster.Nodes {
+		r.nodeLogPaths = append(r.nodeLogPaths, node.LogPath)
+	}
 	r.requireSuccess("mvn", "-q", "-f", "../../../bench/peers/kafka", "dependency:copy-dependencies",
 		"-DoutputDirectory="+directory)
 	token := strings.TrimSpace(r.requireSuccess(binaryPath, "token", "create", "kafka", "--grant=admin:payments"))
 	r.environment = append(r.environment, "WEIR_TOKEN="+token, "BROKERS="+r.brokers, "JAVA_PROPERTIES="+r.propertiesPath,
-		"JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.defaultLogLevel=warn")
+		"JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "PYTHONDONTWRITEBYTECODE=1")
 	require.NoError(t, os.WriteFile(r.propertiesPath, fmt.Appendf(nil, `bootstrap.servers=%s
 security.protocol=SASL_SSL
 ssl.truststore.type=PEM
@@ -86,6 +90,27 @@ func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 			require.Regexp(t, `ledger +[1-9]\d* +0\n`, runner.requireSuccess(binaryPath, "cursor", "list", topic+"-2"))
 			runner.requireRoundTrip(slices.Concat([]string{"env", "CODEC=gzip"}, command), topic, strings.Repeat("compressed-", 50))
 		})
+	}
+}
+
+func TestKafkaClientsStopAtAbsentFeatures(t *testing.T) {
+	runner := startKafkaCluster(t)
+	runner.requireSuccess(binaryPath, "log", "create", "payments")
+	pythonDirectory := t.TempDir()
+	runner.requireSuccess("python3", "-m", "pip", "install", "--target", pythonDirectory, "-r", "requirements.txt")
+	runner.requireSuccess("npm", "ci")
+	// A client that retries reports a timeout instead.
+	require.Regexp(t, `transactions: .*weir does not support transactions.*\n`+
+		`group protocol: .*UnsupportedVersionException.*\ncompaction: .*weir does not support compaction`,
+		runner.requireSuccess("java", "-cp", runner.classPath, "AbsentFeatures.java"))
+	require.Regexp(t, `transactions: fatal=True .*weir does not support transactions.*\n`+
+		`group protocol: _FATAL .*\ncompaction: .*weir does not support compaction`,
+		runner.requireSuccess("env", "PYTHONPATH="+pythonDirectory, "python3", "absent_features.py"))
+	require.Regexp(t, `(?s)transactions: retriable=false .*compaction: INVALID_CONFIG`,
+		runner.requireSuccess("timeout", "120", "node", "absent_features.js"))
+	refusals := runner.requireSuccess("grep", append([]string{"refusing a Kafka request"}, runner.nodeLogPaths...)...)
+	for _, reason := range []string{"not support transactions", "group.protocol=classic", "not support compaction"} {
+		require.Contains(t, refusals, reason)
 	}
 }
 

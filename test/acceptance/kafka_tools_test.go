@@ -3,6 +3,8 @@
 package acceptance
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,6 +49,11 @@ func TestKafkaConsoleTopicAndPerformanceTools(t *testing.T) {
 		"--record-size=1024", "--throughput=-1", "--producer.config", runner.propertiesPath), "4996 records sent")
 	require.Contains(t, runner.runTool("", "ConsumerPerformance", "--topic=payments", "--messages=5000",
 		"--timeout=60000", "--bootstrap-server", runner.brokers, "--consumer.config", runner.propertiesPath), ", 5000, ")
+
+	offsetsPath := filepath.Join(t.TempDir(), "offsets.json")
+	require.NoError(t, os.WriteFile(offsetsPath, []byte(`{"version":1,"partitions":[{"topic":"payments","partition":0,"offset":4321}]}`), 0o600))
+	require.Contains(t, runner.runAdminTool("DeleteRecordsCommand", "--offset-json-file", offsetsPath), "low_watermark: 4321")
+	require.Regexp(t, `"partition":"payments-0","size":[1-9]`, runner.runAdminTool("LogDirsCommand", "--describe"))
 
 	runner.runAdminTool("TopicCommand", "--delete", "--topic=payments")
 	require.Empty(t, strings.TrimSpace(runner.runAdminTool("TopicCommand", "--list")))

@@ -57,7 +57,7 @@ var expectedAccess = map[string][]string{
 	"Tunnel": authenticated, "ReportOutcomes": slices.Concat(appenders, []string{"admin:other."}),
 
 	"ListLogs": logUsers, "DescribeLog": logUsers,
-	"CreateLogs": logAdmins, "DeleteLog": logAdmins, "UpdateLog": logAdmins, "Verify": logAdmins,
+	"CreateLogs": logAdmins, "DeleteLog": logAdmins, "UpdateLog": logAdmins, "TrimLog": logAdmins, "Verify": logAdmins,
 	"GetStatus": monitors, "GetNodeStatus": monitors, "ListNodes": monitors,
 	"MoveReplica": clusterAdmins, "TransferLeader": clusterAdmins, "RecoverLog": clusterAdmins, "ComputeHashes": clusterAdmins,
 	"SetFaults": clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,

@@ -96,6 +96,8 @@ type LogSettings struct {
 	KafkaLogAppendTime bool `protobuf:"varint,10,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3" json:"kafka_log_append_time,omitempty"`
 	// The zone whose replicas lead the log whenever one of them is healthy, or empty for any. It needs cluster version 4.
 	LeaderZone string `protobuf:"bytes,11,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// The other configurations of the Kafka topic, which only its partition 0 has. They need cluster version 4.
+	KafkaConfig map[string]string `protobuf:"bytes,20,rep,name=kafka_config,json=kafkaConfig,proto3" json:"kafka_config,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Refuses the deletion of the log or its records, and a lower retention. It needs cluster version 4.
 	Protected     bool `protobuf:"varint,70,opt,name=protected,proto3" json:"protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -165,6 +167,13 @@ func (x *LogSettings) GetLeaderZone() string {
 		return x.LeaderZone
 	}
 	return ""
+}
+
+func (x *LogSettings) GetKafkaConfig() map[string]string {
+	if x != nil {
+		return x.KafkaConfig
+	}
+	return nil
 }
 
 func (x *LogSettings) GetProtected() bool {
@@ -1926,6 +1935,8 @@ type UpdateLogRequest struct {
 	KafkaTopic         string  `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
 	KafkaLogAppendTime *bool   `protobuf:"varint,20,opt,name=kafka_log_append_time,json=kafkaLogAppendTime,proto3,oneof" json:"kafka_log_append_time,omitempty"`
 	LeaderZone         *string `protobuf:"bytes,21,opt,name=leader_zone,json=leaderZone,proto3,oneof" json:"leader_zone,omitempty"`
+	// The entries of LogSettings.kafka_config to set. An empty value removes one.
+	KafkaConfig map[string]string `protobuf:"bytes,30,rep,name=kafka_config,json=kafkaConfig,proto3" json:"kafka_config,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Removing the protection needs the admin right on the whole cluster.
 	Protected     *bool `protobuf:"varint,70,opt,name=protected,proto3,oneof" json:"protected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2032,6 +2043,13 @@ func (x *UpdateLogRequest) GetLeaderZone() string {
 	return ""
 }
 
+func (x *UpdateLogRequest) GetKafkaConfig() map[string]string {
+	if x != nil {
+		return x.KafkaConfig
+	}
+	return nil
+}
+
 func (x *UpdateLogRequest) GetProtected() bool {
 	if x != nil && x.Protected != nil {
 		return *x.Protected
@@ -2075,6 +2093,112 @@ func (*UpdateLogResponse) Descriptor() ([]byte, []int) {
 	return file_weir_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
+type TrimLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If not 0, the call fails with NOT_FOUND unless the log has this ID.
+	LogId uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The records below this offset are removed. It must not exceed the log's end.
+	BeforeOffset  uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrimLogRequest) Reset() {
+	*x = TrimLogRequest{}
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimLogRequest) ProtoMessage() {}
+
+func (x *TrimLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimLogRequest.ProtoReflect.Descriptor instead.
+func (*TrimLogRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TrimLogRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TrimLogRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *TrimLogRequest) GetBeforeOffset() uint64 {
+	if x != nil {
+		return x.BeforeOffset
+	}
+	return 0
+}
+
+type TrimLogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstOffset   uint64                 `protobuf:"varint,1,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrimLogResponse) Reset() {
+	*x = TrimLogResponse{}
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimLogResponse) ProtoMessage() {}
+
+func (x *TrimLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimLogResponse.ProtoReflect.Descriptor instead.
+func (*TrimLogResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TrimLogResponse) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
 type MoveReplicaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -2086,7 +2210,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2222,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[19]
+	mi := &file_weir_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2235,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveReplicaRequest) GetLog() string {
@@ -2143,7 +2267,7 @@ type MoveReplicaResponse struct {
 
 func (x *MoveReplicaResponse) Reset() {
 	*x = MoveReplicaResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2279,7 @@ func (x *MoveReplicaResponse) String() string {
 func (*MoveReplicaResponse) ProtoMessage() {}
 
 func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[20]
+	mi := &file_weir_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2292,7 @@ func (x *MoveReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaResponse.ProtoReflect.Descriptor instead.
 func (*MoveReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type TransferLeaderRequest struct {
@@ -2181,7 +2305,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2317,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[21]
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2330,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeaderRequest) GetLog() string {
@@ -2231,7 +2355,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2367,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[22]
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2380,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type RecoverLogRequest struct {
@@ -2272,7 +2396,7 @@ type RecoverLogRequest struct {
 
 func (x *RecoverLogRequest) Reset() {
 	*x = RecoverLogRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2408,7 @@ func (x *RecoverLogRequest) String() string {
 func (*RecoverLogRequest) ProtoMessage() {}
 
 func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2421,7 @@ func (x *RecoverLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogRequest.ProtoReflect.Descriptor instead.
 func (*RecoverLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverLogRequest) GetLog() string {
@@ -2343,7 +2467,7 @@ type RecoverLogResponse struct {
 
 func (x *RecoverLogResponse) Reset() {
 	*x = RecoverLogResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2479,7 @@ func (x *RecoverLogResponse) String() string {
 func (*RecoverLogResponse) ProtoMessage() {}
 
 func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2492,7 @@ func (x *RecoverLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverLogResponse.ProtoReflect.Descriptor instead.
 func (*RecoverLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverLogResponse) GetNode() string {
@@ -2432,7 +2556,7 @@ type UnverifiedRecords struct {
 
 func (x *UnverifiedRecords) Reset() {
 	*x = UnverifiedRecords{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2568,7 @@ func (x *UnverifiedRecords) String() string {
 func (*UnverifiedRecords) ProtoMessage() {}
 
 func (x *UnverifiedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2581,7 @@ func (x *UnverifiedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedRecords.ProtoReflect.Descriptor instead.
 func (*UnverifiedRecords) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnverifiedRecords) GetNode() string {
@@ -2487,7 +2611,7 @@ type RestoredLog struct {
 
 func (x *RestoredLog) Reset() {
 	*x = RestoredLog{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2623,7 @@ func (x *RestoredLog) String() string {
 func (*RestoredLog) ProtoMessage() {}
 
 func (x *RestoredLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2636,7 @@ func (x *RestoredLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredLog.ProtoReflect.Descriptor instead.
 func (*RestoredLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RestoredLog) GetLog() string {
@@ -2560,7 +2684,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2696,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2709,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Archive) GetId() string {
@@ -2666,7 +2790,7 @@ type ReadArchiveRequest struct {
 
 func (x *ReadArchiveRequest) Reset() {
 	*x = ReadArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2802,7 @@ func (x *ReadArchiveRequest) String() string {
 func (*ReadArchiveRequest) ProtoMessage() {}
 
 func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2815,7 @@ func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadArchiveRequest) GetNode() string {
@@ -2738,7 +2862,7 @@ type ReadArchiveResponse struct {
 
 func (x *ReadArchiveResponse) Reset() {
 	*x = ReadArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2874,7 @@ func (x *ReadArchiveResponse) String() string {
 func (*ReadArchiveResponse) ProtoMessage() {}
 
 func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2887,7 @@ func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
@@ -2804,7 +2928,7 @@ type DeleteArchiveRequest struct {
 
 func (x *DeleteArchiveRequest) Reset() {
 	*x = DeleteArchiveRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2940,7 @@ func (x *DeleteArchiveRequest) String() string {
 func (*DeleteArchiveRequest) ProtoMessage() {}
 
 func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2953,7 @@ func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeleteArchiveRequest) GetNode() string {
@@ -2854,7 +2978,7 @@ type DeleteArchiveResponse struct {
 
 func (x *DeleteArchiveResponse) Reset() {
 	*x = DeleteArchiveResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2990,7 @@ func (x *DeleteArchiveResponse) String() string {
 func (*DeleteArchiveResponse) ProtoMessage() {}
 
 func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3003,7 @@ func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
 func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type GetStatusRequest struct {
@@ -2892,7 +3016,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3028,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3041,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStatusRequest) GetLogSearch() string {
@@ -2944,7 +3068,7 @@ type AppendSummary struct {
 
 func (x *AppendSummary) Reset() {
 	*x = AppendSummary{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3080,7 @@ func (x *AppendSummary) String() string {
 func (*AppendSummary) ProtoMessage() {}
 
 func (x *AppendSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3093,7 @@ func (x *AppendSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
 func (*AppendSummary) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
@@ -3024,7 +3148,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3160,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3173,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogStatus) GetName() string {
@@ -3162,7 +3286,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3298,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3311,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3329,7 +3453,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3465,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3478,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -3391,7 +3515,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3527,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3540,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -3464,7 +3588,7 @@ type ReplicaTable struct {
 
 func (x *ReplicaTable) Reset() {
 	*x = ReplicaTable{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3600,7 @@ func (x *ReplicaTable) String() string {
 func (*ReplicaTable) ProtoMessage() {}
 
 func (x *ReplicaTable) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3613,7 @@ func (x *ReplicaTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTable.ProtoReflect.Descriptor instead.
 func (*ReplicaTable) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaTable) GetStatuses() []*ReplicaStatus {
@@ -3537,7 +3661,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3673,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3686,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -3582,7 +3706,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3718,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3731,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -3634,7 +3758,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3770,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3783,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -3690,7 +3814,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3826,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3839,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -3758,7 +3882,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3770,7 +3894,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3783,7 +3907,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -3816,7 +3940,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3952,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3965,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -3861,7 +3985,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3997,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +4010,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -3920,7 +4044,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4056,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4069,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -4035,7 +4159,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4171,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4184,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -4085,7 +4209,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4221,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4234,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type ClearFaultsRequest struct {
@@ -4122,7 +4246,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4258,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4271,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -4165,7 +4289,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4301,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4314,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type InjectPowerLossRequest struct {
@@ -4202,7 +4326,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4338,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4351,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -4245,7 +4369,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4381,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4394,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type InitClusterRequest struct {
@@ -4281,7 +4405,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4417,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4430,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type InitClusterResponse struct {
@@ -4320,7 +4444,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4332,7 +4456,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4345,7 +4469,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -4370,7 +4494,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4506,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4519,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 type ListNodesResponse struct {
@@ -4407,7 +4531,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4543,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4556,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -4453,7 +4577,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4465,7 +4589,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4478,7 +4602,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -4503,7 +4627,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4639,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4652,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type DecommissionNodeRequest struct {
@@ -4540,7 +4664,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4676,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4689,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -4583,7 +4707,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4719,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4732,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -4622,7 +4746,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4758,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4771,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Grant) GetRight() Right {
@@ -4678,7 +4802,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4690,7 +4814,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[62]
+	mi := &file_weir_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4703,7 +4827,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Token) GetName() string {
@@ -4748,7 +4872,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4884,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[63]
+	mi := &file_weir_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4897,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -4814,7 +4938,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4826,7 +4950,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[64]
+	mi := &file_weir_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4839,7 +4963,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -4857,7 +4981,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4993,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[65]
+	mi := &file_weir_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +5006,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type ListTokensResponse struct {
@@ -4894,7 +5018,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +5030,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[66]
+	mi := &file_weir_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4919,7 +5043,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -4938,7 +5062,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[67]
+	mi := &file_weir_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4950,7 +5074,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[67]
+	mi := &file_weir_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4963,7 +5087,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -4984,7 +5108,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[68]
+	mi := &file_weir_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5120,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[68]
+	mi := &file_weir_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5133,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -5023,7 +5147,7 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\xff\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\x89\x03\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
@@ -5031,8 +5155,12 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15kafka_log_append_time\x18\n" +
 	" \x01(\bR\x12kafkaLogAppendTime\x12\x1f\n" +
 	"\vleader_zone\x18\v \x01(\tR\n" +
-	"leaderZone\x12\x1c\n" +
-	"\tprotected\x18F \x01(\bR\tprotected\"\xc9\x01\n" +
+	"leaderZone\x12H\n" +
+	"\fkafka_config\x18\x14 \x03(\v2%.weir.v1.LogSettings.KafkaConfigEntryR\vkafkaConfig\x12\x1c\n" +
+	"\tprotected\x18F \x01(\bR\tprotected\x1a>\n" +
+	"\x10KafkaConfigEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
@@ -5207,7 +5335,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x12min_history_copies\x18\r \x01(\rR\x10minHistoryCopies\x12'\n" +
 	"\x0fuploaded_offset\x18( \x01(\x04R\x0euploadedOffset\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18F \x01(\x04R\tsizeBytes\"\xdc\x04\n" +
+	"size_bytes\x18F \x01(\x04R\tsizeBytes\"\xeb\x05\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -5220,8 +5348,12 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"kafkaTopic\x126\n" +
 	"\x15kafka_log_append_time\x18\x14 \x01(\bH\x04R\x12kafkaLogAppendTime\x88\x01\x01\x12$\n" +
 	"\vleader_zone\x18\x15 \x01(\tH\x05R\n" +
-	"leaderZone\x88\x01\x01\x12!\n" +
-	"\tprotected\x18F \x01(\bH\x06R\tprotected\x88\x01\x01B\x10\n" +
+	"leaderZone\x88\x01\x01\x12M\n" +
+	"\fkafka_config\x18\x1e \x03(\v2*.weir.v1.UpdateLogRequest.KafkaConfigEntryR\vkafkaConfig\x12!\n" +
+	"\tprotected\x18F \x01(\bH\x06R\tprotected\x88\x01\x01\x1a>\n" +
+	"\x10KafkaConfigEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +
@@ -5230,7 +5362,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\f_leader_zoneB\f\n" +
 	"\n" +
 	"_protected\"\x13\n" +
-	"\x11UpdateLogResponse\"\\\n" +
+	"\x11UpdateLogResponse\"`\n" +
+	"\x0eTrimLogRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12#\n" +
+	"\rbefore_offset\x18\x03 \x01(\x04R\fbeforeOffset\"4\n" +
+	"\x0fTrimLogResponse\x12!\n" +
+	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\"\\\n" +
 	"\x12MoveReplicaRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x1b\n" +
 	"\tfrom_node\x18\x02 \x01(\tR\bfromNode\x12\x17\n" +
@@ -5454,7 +5592,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\xc8\x11\n" +
+	"\fRIGHT_CURSOR\x10\x052\x86\x12\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -5462,7 +5600,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bListLogs\x12\x18.weir.v1.ListLogsRequest\x1a\x19.weir.v1.ListLogsResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/logs\x12a\n" +
 	"\vDescribeLog\x12\x1b.weir.v1.DescribeLogRequest\x1a\x1c.weir.v1.DescribeLogResponse\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/logs/{name}\x12^\n" +
-	"\tUpdateLog\x12\x19.weir.v1.UpdateLogRequest\x1a\x1a.weir.v1.UpdateLogResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*2\x0f/v1/logs/{name}\x12H\n" +
+	"\tUpdateLog\x12\x19.weir.v1.UpdateLogRequest\x1a\x1a.weir.v1.UpdateLogResponse\"\x1a\x82\xd3\xe4\x93\x02\x14:\x01*2\x0f/v1/logs/{name}\x12<\n" +
+	"\aTrimLog\x12\x17.weir.v1.TrimLogRequest\x1a\x18.weir.v1.TrimLogResponse\x12H\n" +
 	"\vMoveReplica\x12\x1b.weir.v1.MoveReplicaRequest\x1a\x1c.weir.v1.MoveReplicaResponse\x12Q\n" +
 	"\x0eTransferLeader\x12\x1e.weir.v1.TransferLeaderRequest\x1a\x1f.weir.v1.TransferLeaderResponse\x12E\n" +
 	"\n" +
@@ -5504,7 +5643,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -5526,166 +5665,174 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*DescribeLogResponse)(nil),      // 17: weir.v1.DescribeLogResponse
 	(*UpdateLogRequest)(nil),         // 18: weir.v1.UpdateLogRequest
 	(*UpdateLogResponse)(nil),        // 19: weir.v1.UpdateLogResponse
-	(*MoveReplicaRequest)(nil),       // 20: weir.v1.MoveReplicaRequest
-	(*MoveReplicaResponse)(nil),      // 21: weir.v1.MoveReplicaResponse
-	(*TransferLeaderRequest)(nil),    // 22: weir.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 23: weir.v1.TransferLeaderResponse
-	(*RecoverLogRequest)(nil),        // 24: weir.v1.RecoverLogRequest
-	(*RecoverLogResponse)(nil),       // 25: weir.v1.RecoverLogResponse
-	(*UnverifiedRecords)(nil),        // 26: weir.v1.UnverifiedRecords
-	(*RestoredLog)(nil),              // 27: weir.v1.RestoredLog
-	(*Archive)(nil),                  // 28: weir.v1.Archive
-	(*ReadArchiveRequest)(nil),       // 29: weir.v1.ReadArchiveRequest
-	(*ReadArchiveResponse)(nil),      // 30: weir.v1.ReadArchiveResponse
-	(*DeleteArchiveRequest)(nil),     // 31: weir.v1.DeleteArchiveRequest
-	(*DeleteArchiveResponse)(nil),    // 32: weir.v1.DeleteArchiveResponse
-	(*GetStatusRequest)(nil),         // 33: weir.v1.GetStatusRequest
-	(*AppendSummary)(nil),            // 34: weir.v1.AppendSummary
-	(*LogStatus)(nil),                // 35: weir.v1.LogStatus
-	(*GetStatusResponse)(nil),        // 36: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 37: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 38: weir.v1.GetNodeStatusResponse
-	(*ReplicaTable)(nil),             // 39: weir.v1.ReplicaTable
-	(*VerifyRequest)(nil),            // 40: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 41: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 42: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 43: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 44: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 45: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 46: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 47: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 48: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 49: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 50: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 51: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 52: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 53: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 54: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 55: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 56: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 57: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 58: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 59: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 60: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 61: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 62: weir.v1.Grant
-	(*Token)(nil),                    // 63: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 64: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 65: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 66: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 67: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 68: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 69: weir.v1.RevokeTokenResponse
-	nil,                              // 70: weir.v1.ReadArchiveResponse.CursorsEntry
-	(*NodeBackupStatus)(nil),         // 71: weir.v1.NodeBackupStatus
-	(*StoredRecord)(nil),             // 72: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 73: weir.v1.AppendOutcomes
-	(*GetBackupStatusRequest)(nil),   // 74: weir.v1.GetBackupStatusRequest
-	(*VerifyBackupRequest)(nil),      // 75: weir.v1.VerifyBackupRequest
-	(*RestoreRequest)(nil),           // 76: weir.v1.RestoreRequest
-	(*UndeleteLogRequest)(nil),       // 77: weir.v1.UndeleteLogRequest
-	(*GetBackupStatusResponse)(nil),  // 78: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 79: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 80: weir.v1.RestoreResponse
-	(*UndeleteLogResponse)(nil),      // 81: weir.v1.UndeleteLogResponse
+	(*TrimLogRequest)(nil),           // 20: weir.v1.TrimLogRequest
+	(*TrimLogResponse)(nil),          // 21: weir.v1.TrimLogResponse
+	(*MoveReplicaRequest)(nil),       // 22: weir.v1.MoveReplicaRequest
+	(*MoveReplicaResponse)(nil),      // 23: weir.v1.MoveReplicaResponse
+	(*TransferLeaderRequest)(nil),    // 24: weir.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 25: weir.v1.TransferLeaderResponse
+	(*RecoverLogRequest)(nil),        // 26: weir.v1.RecoverLogRequest
+	(*RecoverLogResponse)(nil),       // 27: weir.v1.RecoverLogResponse
+	(*UnverifiedRecords)(nil),        // 28: weir.v1.UnverifiedRecords
+	(*RestoredLog)(nil),              // 29: weir.v1.RestoredLog
+	(*Archive)(nil),                  // 30: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 31: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 32: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 33: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 34: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 35: weir.v1.GetStatusRequest
+	(*AppendSummary)(nil),            // 36: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 37: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 38: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 39: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 40: weir.v1.GetNodeStatusResponse
+	(*ReplicaTable)(nil),             // 41: weir.v1.ReplicaTable
+	(*VerifyRequest)(nil),            // 42: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 43: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 44: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 45: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 46: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 47: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 48: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 49: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 50: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 51: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 52: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 53: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 54: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 55: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 56: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 57: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 58: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 59: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 60: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 61: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 62: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 63: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 64: weir.v1.Grant
+	(*Token)(nil),                    // 65: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 66: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 67: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 68: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 69: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 70: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 71: weir.v1.RevokeTokenResponse
+	nil,                              // 72: weir.v1.LogSettings.KafkaConfigEntry
+	nil,                              // 73: weir.v1.UpdateLogRequest.KafkaConfigEntry
+	nil,                              // 74: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*NodeBackupStatus)(nil),         // 75: weir.v1.NodeBackupStatus
+	(*StoredRecord)(nil),             // 76: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 77: weir.v1.AppendOutcomes
+	(*GetBackupStatusRequest)(nil),   // 78: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 79: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 80: weir.v1.RestoreRequest
+	(*UndeleteLogRequest)(nil),       // 81: weir.v1.UndeleteLogRequest
+	(*GetBackupStatusResponse)(nil),  // 82: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 83: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 84: weir.v1.RestoreResponse
+	(*UndeleteLogResponse)(nil),      // 85: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
-	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
-	5,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
-	4,  // 2: weir.v1.ReplicaStatus.gaps:type_name -> weir.v1.OffsetRange
-	1,  // 3: weir.v1.ReplicaStatus.limits:type_name -> weir.v1.LogSettings
-	6,  // 4: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	28, // 5: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
-	7,  // 6: weir.v1.NodeStatus.key_files:type_name -> weir.v1.KeyFileStatus
-	71, // 7: weir.v1.NodeStatus.backup:type_name -> weir.v1.NodeBackupStatus
-	1,  // 8: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 9: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 10: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 11: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	27, // 12: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
-	26, // 13: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
-	72, // 14: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	70, // 15: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
-	8,  // 16: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	9,  // 17: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	5,  // 18: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	34, // 19: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	35, // 20: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	8,  // 21: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 22: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	73, // 23: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	39, // 24: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
-	3,  // 25: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
-	42, // 26: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	43, // 27: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	44, // 28: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	47, // 29: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	6,  // 30: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 31: weir.v1.Grant.right:type_name -> weir.v1.Right
-	62, // 32: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	62, // 33: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	63, // 34: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	10, // 35: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	12, // 36: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	14, // 37: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	16, // 38: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	18, // 39: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	20, // 40: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	22, // 41: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	24, // 42: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	29, // 43: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	31, // 44: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	33, // 45: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	37, // 46: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	40, // 47: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	45, // 48: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	74, // 49: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
-	75, // 50: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	76, // 51: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	77, // 52: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
-	48, // 53: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	50, // 54: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	52, // 55: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	54, // 56: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	56, // 57: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	58, // 58: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	60, // 59: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	64, // 60: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	66, // 61: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	68, // 62: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	11, // 63: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	13, // 64: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	15, // 65: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	17, // 66: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	19, // 67: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	21, // 68: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	23, // 69: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	25, // 70: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	30, // 71: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	32, // 72: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	36, // 73: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	38, // 74: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	41, // 75: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	46, // 76: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	78, // 77: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	79, // 78: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	80, // 79: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	81, // 80: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
-	49, // 81: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	51, // 82: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	53, // 83: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	55, // 84: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	57, // 85: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	59, // 86: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	61, // 87: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	65, // 88: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	67, // 89: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	69, // 90: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	63, // [63:91] is the sub-list for method output_type
-	35, // [35:63] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	72, // 0: weir.v1.LogSettings.kafka_config:type_name -> weir.v1.LogSettings.KafkaConfigEntry
+	1,  // 1: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
+	5,  // 2: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
+	4,  // 3: weir.v1.ReplicaStatus.gaps:type_name -> weir.v1.OffsetRange
+	1,  // 4: weir.v1.ReplicaStatus.limits:type_name -> weir.v1.LogSettings
+	6,  // 5: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
+	30, // 6: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	7,  // 7: weir.v1.NodeStatus.key_files:type_name -> weir.v1.KeyFileStatus
+	75, // 8: weir.v1.NodeStatus.backup:type_name -> weir.v1.NodeBackupStatus
+	1,  // 9: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 10: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 11: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 12: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	73, // 13: weir.v1.UpdateLogRequest.kafka_config:type_name -> weir.v1.UpdateLogRequest.KafkaConfigEntry
+	29, // 14: weir.v1.RecoverLogResponse.restored_logs:type_name -> weir.v1.RestoredLog
+	28, // 15: weir.v1.RecoverLogResponse.unverified_records:type_name -> weir.v1.UnverifiedRecords
+	76, // 16: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	74, // 17: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	8,  // 18: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	9,  // 19: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	5,  // 20: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	36, // 21: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	37, // 22: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	8,  // 23: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 24: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	77, // 25: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	41, // 26: weir.v1.GetNodeStatusResponse.replica_table:type_name -> weir.v1.ReplicaTable
+	3,  // 27: weir.v1.ReplicaTable.statuses:type_name -> weir.v1.ReplicaStatus
+	44, // 28: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	45, // 29: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	46, // 30: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	49, // 31: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	6,  // 32: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 33: weir.v1.Grant.right:type_name -> weir.v1.Right
+	64, // 34: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	64, // 35: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	65, // 36: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	10, // 37: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	12, // 38: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	14, // 39: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	16, // 40: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	18, // 41: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	20, // 42: weir.v1.AdminService.TrimLog:input_type -> weir.v1.TrimLogRequest
+	22, // 43: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	24, // 44: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	26, // 45: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	31, // 46: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	33, // 47: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	35, // 48: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	39, // 49: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	42, // 50: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	47, // 51: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	78, // 52: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	79, // 53: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	80, // 54: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	81, // 55: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
+	50, // 56: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	52, // 57: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	54, // 58: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	56, // 59: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	58, // 60: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	60, // 61: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	62, // 62: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	66, // 63: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	68, // 64: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	70, // 65: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	11, // 66: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 67: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 68: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 69: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 70: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 71: weir.v1.AdminService.TrimLog:output_type -> weir.v1.TrimLogResponse
+	23, // 72: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	25, // 73: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	27, // 74: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	32, // 75: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	34, // 76: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	38, // 77: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	40, // 78: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	43, // 79: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	48, // 80: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	82, // 81: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	83, // 82: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	84, // 83: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	85, // 84: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
+	51, // 85: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	53, // 86: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	55, // 87: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	57, // 88: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	59, // 89: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	61, // 90: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	63, // 91: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	67, // 92: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	69, // 93: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	71, // 94: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	66, // [66:95] is the sub-list for method output_type
+	37, // [37:66] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -5698,16 +5845,16 @@ func file_weir_v1_admin_proto_init() {
 	file_weir_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

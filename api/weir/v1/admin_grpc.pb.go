@@ -24,6 +24,7 @@ const (
 	AdminService_ListLogs_FullMethodName         = "/weir.v1.AdminService/ListLogs"
 	AdminService_DescribeLog_FullMethodName      = "/weir.v1.AdminService/DescribeLog"
 	AdminService_UpdateLog_FullMethodName        = "/weir.v1.AdminService/UpdateLog"
+	AdminService_TrimLog_FullMethodName          = "/weir.v1.AdminService/TrimLog"
 	AdminService_MoveReplica_FullMethodName      = "/weir.v1.AdminService/MoveReplica"
 	AdminService_TransferLeader_FullMethodName   = "/weir.v1.AdminService/TransferLeader"
 	AdminService_RecoverLog_FullMethodName       = "/weir.v1.AdminService/RecoverLog"
@@ -67,6 +68,9 @@ type AdminServiceClient interface {
 	DescribeLog(ctx context.Context, in *DescribeLogRequest, opts ...grpc.CallOption) (*DescribeLogResponse, error)
 	// UpdateLog changes the settings that the request sets.
 	UpdateLog(ctx context.Context, in *UpdateLogRequest, opts ...grpc.CallOption) (*UpdateLogResponse, error)
+	// TrimLog removes the oldest records of a log that the called node leads. It waits until the backup has them, and fails
+	// with FAILED_PRECONDITION if one has a recent idempotency key. It needs cluster version 4.
+	TrimLog(ctx context.Context, in *TrimLogRequest, opts ...grpc.CallOption) (*TrimLogResponse, error)
 	// MoveReplica starts to move one replica of a log to another node.
 	MoveReplica(ctx context.Context, in *MoveReplicaRequest, opts ...grpc.CallOption) (*MoveReplicaResponse, error)
 	// TransferLeader makes another replica the leader of a log.
@@ -168,6 +172,16 @@ func (c *adminServiceClient) UpdateLog(ctx context.Context, in *UpdateLogRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(UpdateLogResponse)
 	err := c.cc.Invoke(ctx, AdminService_UpdateLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) TrimLog(ctx context.Context, in *TrimLogRequest, opts ...grpc.CallOption) (*TrimLogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrimLogResponse)
+	err := c.cc.Invoke(ctx, AdminService_TrimLog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -422,6 +436,9 @@ type AdminServiceServer interface {
 	DescribeLog(context.Context, *DescribeLogRequest) (*DescribeLogResponse, error)
 	// UpdateLog changes the settings that the request sets.
 	UpdateLog(context.Context, *UpdateLogRequest) (*UpdateLogResponse, error)
+	// TrimLog removes the oldest records of a log that the called node leads. It waits until the backup has them, and fails
+	// with FAILED_PRECONDITION if one has a recent idempotency key. It needs cluster version 4.
+	TrimLog(context.Context, *TrimLogRequest) (*TrimLogResponse, error)
 	// MoveReplica starts to move one replica of a log to another node.
 	MoveReplica(context.Context, *MoveReplicaRequest) (*MoveReplicaResponse, error)
 	// TransferLeader makes another replica the leader of a log.
@@ -493,6 +510,9 @@ func (UnimplementedAdminServiceServer) DescribeLog(context.Context, *DescribeLog
 }
 func (UnimplementedAdminServiceServer) UpdateLog(context.Context, *UpdateLogRequest) (*UpdateLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateLog not implemented")
+}
+func (UnimplementedAdminServiceServer) TrimLog(context.Context, *TrimLogRequest) (*TrimLogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrimLog not implemented")
 }
 func (UnimplementedAdminServiceServer) MoveReplica(context.Context, *MoveReplicaRequest) (*MoveReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveReplica not implemented")
@@ -670,6 +690,24 @@ func _AdminService_UpdateLog_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).UpdateLog(ctx, req.(*UpdateLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_TrimLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrimLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).TrimLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_TrimLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).TrimLog(ctx, req.(*TrimLogRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1114,6 +1152,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateLog",
 			Handler:    _AdminService_UpdateLog_Handler,
+		},
+		{
+			MethodName: "TrimLog",
+			Handler:    _AdminService_TrimLog_Handler,
 		},
 		{
 			MethodName: "MoveReplica",

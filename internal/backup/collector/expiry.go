@@ -102,7 +102,7 @@ func (p *pass) deleteExpiredSegments(ctx context.Context) error {
 // mayExpire is false for a log that has kept all its records in one history, which saves its listing.
 func mayExpire(log *catalog.Log) bool {
 	hasHadRetention := log.Settings.RetentionBytes != 0 || log.Settings.RetentionAge != 0 || log.SettingsVersion != 0
-	return hasHadRetention || len(log.Recoveries) > 0 || catalog.IsInternalLog(log.Name)
+	return hasHadRetention || log.IsTrimmed || len(log.Recoveries) > 0 || catalog.IsInternalLog(log.Name)
 }
 
 // newExpiryFilter finds the last checkpoint before the horizon in each history that is not superseded, and selects the objects

@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 	"time"
-	"unique"
 
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -158,7 +157,9 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
 		UsesLogAppendTime:      l.Settings.UsesLogAppendTime,
 		IsProtected:            l.Settings.IsProtected,
-		LeaderZone:             l.Settings.LeaderZone,
+		LeaderZone:             l.Settings.LeaderZone.String(),
+		KafkaConfig:            l.Settings.KafkaConfig.String(),
+		IsTrimmed:              l.IsTrimmed,
 		Origin:                 l.Origin.toMessage(),
 	}
 	if !slices.Equal(l.Voters, l.InitialVoters) {
@@ -184,6 +185,7 @@ func parseLog(message *catalogv1.Log) Log {
 		Moving:         message.Moving,
 		HomeVoters:     convertIntegers[ids.ReplicaID](message.HomeVoters),
 		DefersHistory:  message.DefersHistory,
+		IsTrimmed:      message.IsTrimmed,
 		MinVoterCount:  uint8(message.MinVoterCount),
 		NextGeneration: message.NextGeneration,
 		FirstOffset:    message.FirstOffset,
@@ -199,7 +201,8 @@ func parseLog(message *catalogv1.Log) Log {
 			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
 			UsesLogAppendTime: message.UsesLogAppendTime,
 			IsProtected:       message.IsProtected,
-			LeaderZone:        unique.Make(message.LeaderZone).Value(),
+			LeaderZone:        InternString(message.LeaderZone),
+			KafkaConfig:       KafkaConfig{InternString(message.KafkaConfig)},
 		},
 	}
 	log.SettingsVersion, log.SettingsHistoryID = message.SettingsVersion, message.SettingsHistoryId

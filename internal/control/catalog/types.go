@@ -85,12 +85,14 @@ type Settings struct {
 	// IsProtected refuses a deletion and a lower retention; see State.CheckProtection. It needs ids.ClusterVersion4.
 	IsProtected bool
 	// LeaderZone, unless empty, is the Node.CanonicalZone in which the log's leader should be. It needs ids.ClusterVersion4.
-	LeaderZone string
+	LeaderZone InternedString
+	// KafkaConfig needs ids.ClusterVersion4.
+	KafkaConfig KafkaConfig
 }
 
 // PrefersLeaderOn reports whether node, which may be nil, satisfies LeaderZone.
 func (s Settings) PrefersLeaderOn(node *Node) bool {
-	return s.LeaderZone == "" || (node != nil && s.LeaderZone == node.CanonicalZone())
+	return s.LeaderZone.IsEmpty() || (node != nil && s.LeaderZone.String() == node.CanonicalZone())
 }
 
 // Log describes one log. Its small fields are adjacent, which keeps it within budget.CatalogEntryBytes.
@@ -111,6 +113,8 @@ type Log struct {
 	Moving bool
 	// DefersHistory means that the replicas on loan do not fetch the log's old records.
 	DefersHistory bool
+	// IsTrimmed means that a request may have removed records, whatever the retention. It is never cleared.
+	IsTrimmed bool
 	// MinVoterCount is the size of the smallest Raft configuration since Moving was set, or 0 if that is unknown. It is
 	// recorded from the start of a loan on, because a loan lasts as long as its node is absent.
 	MinVoterCount uint8

@@ -120,7 +120,8 @@ func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
 		RetentionMs:         uint64(settings.RetentionAge.Milliseconds()),
 		IdempotencyWindowMs: uint64(settings.IdempotencyWindow.Milliseconds()),
 		KafkaLogAppendTime:  settings.UsesLogAppendTime,
-		LeaderZone:          settings.LeaderZone,
+		LeaderZone:          settings.LeaderZone.String(),
+		KafkaConfig:         settings.KafkaConfig.ToMap(),
 		Protected:           settings.IsProtected,
 	}
 }

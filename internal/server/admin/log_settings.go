@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,11 +14,12 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/server/kafka/topicconfig"
 )
 
 // checkLeaderZone refuses a zone that no node is in, which is probably misspelled.
 func checkLeaderZone(state *catalog.State, settings catalog.Settings) error {
-	if settings.LeaderZone == "" {
+	if settings.LeaderZone.IsEmpty() {
 		return nil
 	}
 	if !slices.ContainsFunc(state.NodeIDs(), func(id ids.NodeID) bool { return settings.PrefersLeaderOn(state.Node(id)) }) {
@@ -42,21 +44,47 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 		return catalog.Settings{}, fmt.Errorf("%w: retention_ms and idempotency_window_ms must not exceed %d, nor retention_bytes %d",
 			catalog.ErrInvalidArgument, maxMilliseconds, int64(math.MaxInt64))
 	}
+	kafkaConfig, err := parseKafkaConfig(settings.GetKafkaConfig())
 	return catalog.Settings{
+		KafkaConfig:       kafkaConfig,
 		RetentionBytes:    settings.GetRetentionBytes(),
 		RetentionAge:      time.Duration(settings.GetRetentionMs()) * time.Millisecond,
 		IdempotencyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
 		UsesLogAppendTime: settings.GetKafkaLogAppendTime(),
 		IsProtected:       settings.GetProtected(),
-		// A decoded string aliases the whole request, which the catalog must not retain.
-		LeaderZone: strings.Clone(strings.ToLower(settings.GetLeaderZone())),
-	}, nil
+		LeaderZone:        catalog.InternString(strings.ToLower(settings.GetLeaderZone())),
+	}, err
+}
+
+func parseKafkaConfig(values map[string]string) (catalog.KafkaConfig, error) {
+	normalized := map[string]string{}
+	for name, value := range values {
+		if value == "" {
+			continue
+		}
+		var err error
+		normalized[name], err = topicconfig.Normalize(name, value)
+		if err != nil {
+			return catalog.KafkaConfig{}, fmt.Errorf("%w: kafka_config: %w", catalog.ErrInvalidArgument, err)
+		}
+	}
+	return catalog.NewKafkaConfig(normalized), nil
+}
+
+// restrictKafkaConfig keeps catalog.Settings.KafkaConfig only in partition 0.
+func restrictKafkaConfig(log *catalog.Log) {
+	if _, index := log.Partition(); index > 0 {
+		log.Settings.KafkaConfig = catalog.KafkaConfig{}
+	}
 }
 
 // mergeSettings returns settings with the values that request sets.
 func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) (catalog.Settings, error) {
 	current := cluster.ConvertSettings(settings)
+	kafkaConfig := maps.Collect(settings.KafkaConfig.All())
+	maps.Copy(kafkaConfig, request.KafkaConfig)
 	return parseSettings(&weirv1.LogSettings{
+		KafkaConfig:         kafkaConfig,
 		RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),
 		RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
 		IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
@@ -81,7 +109,8 @@ func collectNamedLimits(request *weirv1.UpdateLogRequest) (named sequencer.Limit
 
 // namesSettings reports whether request sets a field of catalog.Settings.
 func namesSettings(request *weirv1.UpdateLogRequest) bool {
-	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil || request.LeaderZone != nil || request.Protected != nil
+	return collectNamedLimits(request) != 0 || request.KafkaLogAppendTime != nil || request.LeaderZone != nil ||
+		request.Protected != nil || len(request.KafkaConfig) > 0
 }
 
 // changeSettings gives log, which is to be committed on state, the settings that request names.
@@ -91,6 +120,7 @@ func changeSettings(state *catalog.State, log *catalog.Log, request *weirv1.Upda
 	}
 	former := log.Settings
 	log.Settings, err = mergeSettings(former, request)
+	restrictKafkaConfig(log)
 	if err == nil && request.LeaderZone != nil {
 		err = checkLeaderZone(state, log.Settings)
 	}
@@ -123,7 +153,8 @@ func describeSettings(settings catalog.Settings, inherited sequencer.LimitSet, r
 	}
 	described := convertLimits(limits)
 	described.KafkaLogAppendTime = settings.UsesLogAppendTime
-	described.LeaderZone = settings.LeaderZone
+	described.KafkaConfig = settings.KafkaConfig.ToMap()
+	described.LeaderZone = settings.LeaderZone.String()
 	described.Protected = settings.IsProtected
 	return described
 }

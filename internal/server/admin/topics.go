@@ -22,6 +22,9 @@ const maxConcurrentConfirmations = 64
 func assignPartitions(
 	ctx context.Context, state *catalog.State, logs []catalog.Log, request *weirv1.CreateLogsRequest,
 ) error {
+	if err := state.RequireClusterVersion("kafka_config", ids.ClusterVersion4); err != nil && len(request.Settings.GetKafkaConfig()) > 0 {
+		return err
+	}
 	if err := state.AssignPartitions(logs, int(request.PartitionCount)); err != nil || request.PartitionCount == 0 {
 		return err
 	}
@@ -41,6 +44,7 @@ func assignPartitions(
 		if first != nil && request.Settings == nil {
 			logs[index].Settings = first.Settings
 		}
+		restrictKafkaConfig(&logs[index])
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// partitionBytes is about the memory that a handler needs for one partition of its response.
 	partitionBytes = 512
+	// configBytes is about the memory for the configurations of one topic.
+	configBytes = 8 << 10
 	// smallPartitionCount is the number of partitions that never wait, so that large requests cannot delay a failover.
 	smallPartitionCount = 16
 	// maxGroupListings bounds the ListGroups, DescribeGroups and DeleteGroups requests in progress, each.
@@ -84,6 +86,8 @@ func (s *Server) countUnnamedPartitions(sender *call, request kmsg.Request) (que
 			}
 		}
 		return s.admission.namedTopics, count
+	case *kmsg.DescribeConfigsRequest:
+		return s.admission.namedTopics, len(request.Resources) * configBytes / partitionBytes
 	case *kmsg.DescribeLogDirsRequest:
 		if request.Topics == nil {
 			return s.admission.allTopics, s.config.Cluster.Catalog().CountReplicasOn(s.config.Cluster.NodeID())

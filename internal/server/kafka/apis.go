@@ -45,6 +45,8 @@ var apis = map[kmsg.Key]api{
 	kmsg.CreatePartitions:        newAPI(0, 3, (*Server).createPartitions),
 	kmsg.DeleteTopics:            newAPI(0, 6, (*Server).deleteTopics),
 	kmsg.DescribeConfigs:         newAPI(0, 4, (*Server).describeConfigs),
+	kmsg.DeleteRecords:           newAPI(0, 2, (*Server).deleteRecords),
+	kmsg.AlterConfigs:            newAPI(0, 2, (*Server).replaceConfigs),
 	kmsg.IncrementalAlterConfigs: newAPI(0, 1, (*Server).alterConfigs),
 	kmsg.DescribeLogDirs:         newAPI(0, 3, (*Server).describeLogDirectories),
 

@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+	"github.com/saltmarsh/weir/internal/server/kafka/topicconfig"
 )
 
 const (
@@ -172,6 +173,7 @@ func (s *Server) submitPartitions(
 	for topicIndex, topic := range request.Topics {
 		responses := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
 		pending.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: responses}
+		limits := findBatchLimits(state, topic.Topic)
 		for index, partition := range topic.Partitions {
 			responses[index].Partition = partition.Partition
 			err := refusal
@@ -185,7 +187,7 @@ func (s *Server) submitPartitions(
 			}
 			if err == nil {
 				next.Origin = s.config.Gateway.ChargeAppend(sender.socket, sender.caller)
-				err = s.queueAppend(ctx, state, queue, next, partition.Records)
+				err = s.queueAppend(ctx, state, queue, next, &limits, partition.Records)
 			}
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
@@ -211,10 +213,18 @@ func checkProduceRequest(request *kmsg.ProduceRequest) error {
 
 // queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
-	ctx context.Context, state *catalog.State, queue *appendQueue, request node.Append, data []byte,
+	ctx context.Context, state *catalog.State, queue *appendQueue, request node.Append, limits *topicconfig.Limits, data []byte,
 ) error {
+	if int64(len(data)) > limits.MaxBatchBytes {
+		return fmt.Errorf("the batch of %d bytes exceeds %s=%d: %w",
+			len(data), topicconfig.MaxMessageBytes, limits.MaxBatchBytes, kerr.MessageTooLarge)
+	}
+	options := batch.Options{
+		MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log)),
+		KeepsCompression: state.ClusterVersion() >= ids.ClusterVersion4 && !limits.StoresUncompressed, Codec: limits.Codec,
+	}
 	var workspace *batch.Workspace
-	if batch.IsCompressed(data) {
+	if options.NeedsWorkspace(data) {
 		select {
 		case workspace = <-s.workspaces:
 			defer func() { s.workspaces <- workspace }()
@@ -223,14 +233,13 @@ func (s *Server) queueAppend(
 		}
 	}
 	parsed := &queue.batches[queue.count]
-	options := batch.Options{
-		MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log)),
-		KeepsCompression: state.ClusterVersion() >= ids.ClusterVersion4,
-	}
 	if err := parsed.Parse(data, options, workspace); err != nil {
 		return err
 	}
 	if err := checkTimestamps(state.ClusterVersion(), &parsed.Header().Identity, queue.call.startTime); err != nil {
+		return err
+	}
+	if err := checkTimestampLimits(limits, parsed, queue.call.startTime); err != nil {
 		return err
 	}
 	partition := &queue.call.partitions[request.RequestID]

@@ -21,6 +21,7 @@ const (
 	refusedGroupProtocol
 	refusedTopicCreation
 	refusedConfig
+	refusedRecordDeletion
 	refusalKindCount
 )
 

@@ -97,15 +97,12 @@ func (s *Server) planTopic(
 	if replicaCount == defaultCount {
 		replicaCount = defaultReplicaCount
 	}
-	var settings weirv1.UpdateLogRequest
-	err := cmp.Or(validateTopicName(topic.Topic), convertNameError(state.CheckNewLogName("topic", topic.Topic)))
+	change := s.newConfigChange(state, replicaCount)
 	for _, config := range topic.Configs {
-		err = cmp.Or(err, applyConfig(state, &settings, config.Name, config.Value))
+		change.setConfig(config.Name, config.Value)
 	}
-	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(replicaCount), Settings: &weirv1.LogSettings{
-		RetentionBytes: settings.GetRetentionBytes(), RetentionMs: settings.GetRetentionMs(),
-		KafkaLogAppendTime: settings.GetKafkaLogAppendTime(),
-	}}
+	err := cmp.Or(validateTopicName(topic.Topic), convertNameError(state.CheckNewLogName("topic", topic.Topic)), change.err)
+	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(replicaCount), Settings: change.buildSettings()}
 	existing, _ := sender.findTopic(state, topic.Topic)
 	switch nodeCount := state.CountStayingNodes(); {
 	case existing != nil: // As in Kafka this comes first, for clients that create a topic if it is absent.

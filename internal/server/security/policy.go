@@ -65,6 +65,7 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_CreateLogs_FullMethodName:  requireAdminOfLogs((*weirv1.CreateLogsRequest).GetNames),
 	weirv1.AdminService_Verify_FullMethodName:      requireAdminOfLogs((*weirv1.VerifyRequest).GetLogs),
 	weirv1.AdminService_UpdateLog_FullMethodName:   authorizeLogUpdate,
+	weirv1.AdminService_TrimLog_FullMethodName:     requireLogRight(catalog.RightAdmin, (*weirv1.TrimLogRequest).GetName),
 	weirv1.AdminService_DeleteLog_FullMethodName: requireLogRight(catalog.RightAdmin,
 		(*weirv1.DeleteLogRequest).GetName),
 

@@ -5,16 +5,10 @@ import sys
 
 from confluent_kafka import Consumer, KafkaException, Producer
 
+from connection import settings
+
 topic = os.environ["TOPIC"]
 values = sys.argv[1:]
-settings = {
-    "bootstrap.servers": os.environ["BROKERS"],
-    "security.protocol": "SASL_SSL",
-    "ssl.ca.location": os.environ["WEIR_CA_CERT"],
-    "sasl.mechanism": "PLAIN",
-    "sasl.username": "token",
-    "sasl.password": os.environ["WEIR_TOKEN"],
-}
 
 producer = Producer({**settings, "enable.idempotence": True, "compression.type": os.environ.get("CODEC", "none")})
 for value in values:

@@ -525,6 +525,10 @@ type Log struct {
 	UsesLogAppendTime bool `protobuf:"varint,30,opt,name=uses_log_append_time,json=usesLogAppendTime,proto3" json:"uses_log_append_time,omitempty"`
 	// Set from cluster version 4 on.
 	LeaderZone string `protobuf:"bytes,31,opt,name=leader_zone,json=leaderZone,proto3" json:"leader_zone,omitempty"`
+	// Set from cluster version 4 on. It has sorted lines NAME=VALUE.
+	KafkaConfig string `protobuf:"bytes,50,opt,name=kafka_config,json=kafkaConfig,proto3" json:"kafka_config,omitempty"`
+	// Set from cluster version 4 on.
+	IsTrimmed bool `protobuf:"varint,51,opt,name=is_trimmed,json=isTrimmed,proto3" json:"is_trimmed,omitempty"`
 	// Set from cluster version 4 on.
 	IsProtected bool `protobuf:"varint,70,opt,name=is_protected,json=isProtected,proto3" json:"is_protected,omitempty"`
 	// Set from cluster version 4 on.
@@ -710,6 +714,20 @@ func (x *Log) GetLeaderZone() string {
 		return x.LeaderZone
 	}
 	return ""
+}
+
+func (x *Log) GetKafkaConfig() string {
+	if x != nil {
+		return x.KafkaConfig
+	}
+	return ""
+}
+
+func (x *Log) GetIsTrimmed() bool {
+	if x != nil {
+		return x.IsTrimmed
+	}
+	return false
 }
 
 func (x *Log) GetIsProtected() bool {
@@ -1338,7 +1356,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xf7\a\n" +
+	" \x01(\tR\fkafkaAddress\"\xb9\b\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1365,6 +1383,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x14uses_log_append_time\x18\x1e \x01(\bR\x11usesLogAppendTime\x12\x1f\n" +
 	"\vleader_zone\x18\x1f \x01(\tR\n" +
 	"leaderZone\x12!\n" +
+	"\fkafka_config\x182 \x01(\tR\vkafkaConfig\x12\x1d\n" +
+	"\n" +
+	"is_trimmed\x183 \x01(\bR\tisTrimmed\x12!\n" +
 	"\fis_protected\x18F \x01(\bR\visProtected\x12!\n" +
 	"\ffirst_offset\x18\x14 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vhome_voters\x18\x15 \x03(\x04R\n" +

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -40,6 +41,8 @@ type Batch struct {
 	encodedSize int
 	// stored is complete only if header.IsCompressed. Its times are always set.
 	stored record.Compressed
+	// earliestTime and latestTime are the results of TimeRange.
+	earliestTime, latestTime int64
 }
 
 // Options controls Parse.
@@ -50,16 +53,27 @@ type Options struct {
 	KeepsProducerTimes bool
 	// KeepsCompression stores a compressed batch as it is, if that saves bytes. It needs ids.ClusterVersion4.
 	KeepsCompression bool
+	// Codec, unless 0, replaces the batch's codec or lack of one. It needs KeepsCompression.
+	Codec record.Codec
+}
+
+// NeedsWorkspace reports whether Parse needs a Workspace for data.
+func (o *Options) NeedsWorkspace(data []byte) bool {
+	return o.Codec != 0 || (len(data) > attributesPosition+1 && data[attributesPosition+1]&codecMask != 0)
 }
 
 // Workspace holds the memory for parsing one compressed batch at a time. The zero value is ready.
 type Workspace struct {
 	decompressor record.Decompressor
 	summarizer   record.Summarizer
+	recompressed bytes.Buffer
 }
 
 // KeepsProducerTimes reports whether AppendRecords includes the records' timestamps.
 func (b *Batch) KeepsProducerTimes() bool { return b.stored.HasProducerTimes }
+
+// TimeRange returns the extremes of the records' timestamps that are not negative. Without any, earliest exceeds latest.
+func (b *Batch) TimeRange() (earliest, latest int64) { return b.earliestTime, b.latestTime }
 
 // Header returns the record count and the producer.
 func (b *Batch) Header() *sequencer.Header { return &b.header }
@@ -83,13 +97,8 @@ func (b *Batch) AppendRecords(destination []byte) []byte {
 	return destination
 }
 
-// IsCompressed reports whether Parse needs a Workspace for data.
-func IsCompressed(data []byte) bool {
-	return len(data) > attributesPosition+1 && data[attributesPosition+1]&codecMask != 0
-}
-
-// Parse sets b from data, which must be exactly one batch. b aliases data and, if that is compressed, is valid until the
-// next use of workspace.
+// Parse sets b from data, which must be exactly one batch. b aliases data and, if it needs workspace, is valid until
+// the next use of that.
 func (b *Batch) Parse(data []byte, options Options, workspace *Workspace) (err error) {
 	var envelope kmsg.RecordBatch
 	if err := readEnvelope(data, &envelope); err != nil {
@@ -107,7 +116,7 @@ func (b *Batch) Parse(data []byte, options Options, workspace *Workspace) (err e
 			Sequence: uint64(envelope.FirstSequence), CountsRecords: true,
 		}
 	}
-	if IsCompressed(data) {
+	if options.NeedsWorkspace(data) {
 		return b.parseCompressed(options, workspace)
 	}
 	return b.parseUncompressed(options.MaxBytes)
@@ -131,9 +140,11 @@ func (b *Batch) parseCompressed(options Options, workspace *Workspace) (err erro
 		sizeReason += fmt.Sprintf(" %d times", record.MaxExpansion)
 	}
 	b.stored.Data = b.records
-	b.records, err = workspace.decompressor.Decompress(b.stored.Codec, b.stored.Data, maxExpandedBytes)
+	if b.stored.Codec != 0 {
+		b.records, err = workspace.decompressor.Decompress(b.stored.Codec, b.stored.Data, maxExpandedBytes)
+	}
 	switch {
-	case errors.Is(err, record.ErrExpansion):
+	case errors.Is(err, record.ErrExpansion) || len(b.records) > maxExpandedBytes:
 		return newSizeError(sizeReason, options.MaxBytes)
 	case err != nil:
 		return fmt.Errorf("%w: %w", err, kerr.InvalidRecord)
@@ -152,6 +163,11 @@ func (b *Batch) parseCompressed(options Options, workspace *Workspace) (err erro
 	})
 	if err != nil {
 		return err
+	}
+	if options.Codec != 0 && options.Codec != b.stored.Codec {
+		if err := b.recompress(options.Codec, &workspace.recompressed); err != nil {
+			return err
+		}
 	}
 	b.stored.ExpandedBytes = len(b.records)
 	workspace.summarizer.Complete(&b.stored)
@@ -194,9 +210,10 @@ func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
 	}
 }
 
-// measureRecords validates and visits the records, and sets encodedSize and the header's identity.
+// measureRecords validates and visits the records, and sets encodedSize, the range of times and the header's identity.
 func (b *Batch) measureRecords(visit func(*record.Record, record.KafkaDeltas)) error {
 	identity := sequencer.BatchIdentity{MinTimestamp: math.MaxUint64}
+	b.earliestTime, b.latestTime = math.MaxInt64, -1
 	reader := kbin.Reader{Src: b.records}
 	var encoder record.Encoder
 	current := record.Record{HasProducerTime: b.stored.HasProducerTimes}
@@ -209,6 +226,9 @@ func (b *Batch) measureRecords(visit func(*record.Record, record.KafkaDeltas)) e
 		current.ProducerTime = b.stored.BaseTime + deltas.Timestamp
 		visit(&current, deltas)
 		b.encodedSize += encoder.Measure(&current)
+		if current.ProducerTime >= 0 {
+			b.earliestTime, b.latestTime = min(b.earliestTime, current.ProducerTime), max(b.latestTime, current.ProducerTime)
+		}
 		timestamp := uint64(max(current.ProducerTime, 0))
 		identity.MinTimestamp = min(identity.MinTimestamp, timestamp)
 		identity.MaxTimestamp = max(identity.MaxTimestamp, timestamp)
