@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"time"
@@ -69,7 +68,7 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 			return nil, err
 		}
 		request.LogId = selected.logID
-		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getReadGeneration(selected.logID))
+		request.RecoveryGeneration = logRoute.selectReadGeneration(selected.logID, start.generation)
 		response, err := selected.session.service.Read(ctx, request)
 		return response, checkRoute(logRoute, selected, 0, err)
 	})

@@ -15,6 +15,37 @@ func selectGeneration(known, reported uint32) uint32 {
 	return reported
 }
 
+// followCatalogHistory lowers the recovery generation if result is from a recovered catalog that lacks recoveries of the log, as
+// after a rollback to a copy of the nodes' directories. It requires r.mutex.
+func (r *route) followCatalogHistory(result *weirv1.Route) {
+	if result.LogId != r.logID {
+		r.catalogHistoryID, r.undoneGeneration = 0, 0
+	} else if result.CatalogHistoryId > r.catalogHistoryID && selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != result.RecoveryGeneration {
+		r.undoneGeneration, r.recoveryGeneration, r.leader = r.recoveryGeneration, result.RecoveryGeneration, nil
+		r.readHistory.generation = r.translateGeneration(r.readHistory.generation)
+	}
+	r.catalogHistoryID = max(r.catalogHistoryID, result.CatalogHistoryId)
+}
+
+// translateGeneration replaces an undone generation, for which the replicas would wait, by one of another branch of the present
+// count. They refuse its offsets. It requires r.mutex.
+func (r *route) translateGeneration(generation uint32) uint32 {
+	if count := ids.CountRecoveries(generation); count > ids.CountRecoveries(r.recoveryGeneration) && count <= ids.CountRecoveries(r.undoneGeneration) {
+		return r.recoveryGeneration ^ 1
+	}
+	return generation
+}
+
+// selectReadGeneration returns the generation of a read of the log logID from a position in generation, which may be nil.
+func (r *route) selectReadGeneration(logID uint64, generation *uint32) *uint32 {
+	if generation == nil {
+		return r.getReadGeneration(logID)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return new(r.translateGeneration(*generation))
+}
+
 // readHistory is the recovery generation in which the application has begun to read one log, or of which an error has
 // told it. Calls with a plain offset send it. A replica that the recovery has dropped then refuses them, and the client
 // learns once of a recovery that could not skip every lost offset.

@@ -34,7 +34,10 @@ type route struct {
 	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
 	recoveryGeneration uint32
-	readHistory        readHistory
+	// catalogHistoryID is the highest that a lookup has reported. undoneGeneration is the last that its rise has removed.
+	catalogHistoryID uint64
+	undoneGeneration uint32
+	readHistory      readHistory
 	// nextReplica is the index in replicas of the next node to try without a hint.
 	nextReplica int
 	refreshing  bool
@@ -197,6 +200,7 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) (isA
 	}
 	isAnswered = !r.isLogGone || result.LogId > r.logID
 	r.isLogGone = false
+	r.followCatalogHistory(result)
 	if result.LogId != r.logID ||
 		selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != r.recoveryGeneration {
 		r.recoveryGeneration = result.RecoveryGeneration

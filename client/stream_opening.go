@@ -75,7 +75,7 @@ func (r *Reader) startOpening() *streamOpening {
 			if err := r.route.checkCluster(request.LogId, request.From); err != nil {
 				return err
 			}
-			request.RecoveryGeneration = cmp.Or(generation, r.route.getReadGeneration(request.LogId))
+			request.RecoveryGeneration = r.route.selectReadGeneration(request.LogId, generation)
 			opening.stream, err = openTailStream(r.lifetime, selected.session, request)
 			if err == nil {
 				opening.responses, err = opening.stream.takeResponses(r.lifetime)

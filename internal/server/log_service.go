@@ -173,7 +173,7 @@ func (s *logService) GetRoutes(
 
 func fillRoute(route *weirv1.Route, state *catalog.State, localNode Node, log *catalog.Log) {
 	route.LogId = uint64(log.ID)
-	route.RecoveryGeneration = log.ComputeRecoveryGeneration()
+	route.RecoveryGeneration, route.CatalogHistoryId = log.ComputeRecoveryGeneration(), state.HistoryID()
 	leader := localNode.FindLeadership(log.ID)
 	route.LeaderAddress = findAddress(state, leader.Node)
 	for replica := range log.Replicas() {

@@ -2218,8 +2218,10 @@ type Route struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The log's latest recovery generation that the answering node knows.
 	RecoveryGeneration uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Rises with each forced recovery of the catalog, which may undo recoveries of the log.
+	CatalogHistoryId uint64 `protobuf:"varint,20,opt,name=catalog_history_id,json=catalogHistoryId,proto3" json:"catalog_history_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -2290,6 +2292,13 @@ func (x *Route) GetError() *Error {
 func (x *Route) GetRecoveryGeneration() uint32 {
 	if x != nil {
 		return x.RecoveryGeneration
+	}
+	return 0
+}
+
+func (x *Route) GetCatalogHistoryId() uint64 {
+	if x != nil {
+		return x.CatalogHistoryId
 	}
 	return 0
 }
@@ -2743,14 +2752,15 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12(\n" +
 	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\x12.\n" +
-	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xdb\x01\n" +
+	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\x89\x02\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12+\n" +
 	"\x11replica_addresses\x18\x03 \x03(\tR\x10replicaAddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12/\n" +
-	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\"=\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\x12,\n" +
+	"\x12catalog_history_id\x18\x14 \x01(\x04R\x10catalogHistoryId\"=\n" +
 	"\rTunnelRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"$\n" +

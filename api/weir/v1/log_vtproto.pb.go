@@ -1907,6 +1907,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatalogHistoryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogHistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RecoveryGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
 		i--
@@ -2984,6 +2991,9 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.RecoveryGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
+	}
+	if m.CatalogHistoryId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogHistoryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8211,6 +8221,25 @@ func (m *Route) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogHistoryId", wireType)
+			}
+			m.CatalogHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogHistoryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14110,6 +14139,25 @@ func (m *Route) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogHistoryId", wireType)
+			}
+			m.CatalogHistoryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogHistoryId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -72,6 +72,8 @@ func TestBackupFollowsARollbackToAnEarlierGeneration(t *testing.T) {
 			verifyBackup(t, c)
 		}
 		replaced, replacedTime := readValues(t, c, "log"), time.Now()
+		page, err := c.Client.Read(t.Context(), "log", client.AtOffset(0), 1000)
+		require.NoError(t, err)
 
 		c.ObjectStore.SetFault(rejectWrites)
 		rollBack(t, c, oldest, "log")
@@ -79,11 +81,12 @@ func TestBackupFollowsARollbackToAnEarlierGeneration(t *testing.T) {
 		require.NoError(t, err)
 		require.NotZero(t, response.FailureCount, "the backup has only replaced histories")
 		c.ObjectStore.SetFault(storetest.Forward)
-		knownbug.ExpectFailure(t, "rolled-back-client", func(check require.TestingT) {
-			_, err := appendKeyed(t.Context(), c, "log", "running client")
-			require.NoError(check, err)
-		})
-		c.Client = c.NewClient("later")
+		_, err = appendKeyed(t.Context(), c, "log", "running client")
+		require.NoError(t, err)
+		for _, position := range []client.Position{client.AtOffset(page.NextOffset), client.AtOffsetInGeneration(page.NextOffset, page.RecoveryGeneration)} {
+			_, err = c.Client.Read(t.Context(), "log", position, 1)
+			require.ErrorIs(t, err, client.ErrOffsetOutOfRange)
+		}
 		appendValues(t, c, "log", 200, 205, 2000)
 		verifyBackup(t, c)
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "latest"})
