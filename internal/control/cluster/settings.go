@@ -75,7 +75,7 @@ func (v *service) ConfirmSettings(
 		return nil, err
 	}
 	position := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
-	if _, err := s.waitForPosition(ctx, position); err != nil {
+	if err := s.waitForSettings(ctx, position); err != nil {
 		return nil, ConvertError(err)
 	}
 	var isCommitted bool
@@ -84,6 +84,22 @@ func (v *service) ConfirmSettings(
 		err = fmt.Errorf("%w: log_id=%d has not committed its settings", ErrUnavailable, request.LogId)
 	}
 	return &clusterv1.ConfirmSettingsResponse{}, ConvertError(err)
+}
+
+// waitForSettings returns once the local replicas have the settings of the catalog at expected. From ids.ClusterVersion4 on, an
+// entry of the log makes them durable, so it does not wait for a full disk to save that catalog.
+func (s *session) waitForSettings(ctx context.Context, expected catalog.Position) error {
+	var hasSettings bool
+	err := s.reconciledChanged.WaitUntil(ctx, func() bool {
+		saved, newest := s.reconciled.Load(), s.retentionCatalog.Load()
+		hasSettings = saved != nil && saved.ClusterVersion() >= ids.ClusterVersion4 && saved.HistoryID() == expected.HistoryID &&
+			newest.HistoryID() == expected.HistoryID && newest.Version >= expected.Version
+		return hasSettings || (saved != nil && !expected.IsAfter(saved.Position()))
+	})
+	if err == nil && !hasSettings {
+		_, err = s.waitForPosition(ctx, expected)
+	}
+	return err
 }
 
 // FindExpiredOffset asks leader for the end of the records of log that are older than maxAge in log time.

@@ -122,10 +122,7 @@ func TestLoweredRetentionFreesAFullDiskThatWaitsForUploads(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{Configure: enableFaults, HasBackup: true}, func(t *testing.T, f fixture) {
 		f.fillDisksWithUnappliedRecords(t)
-		// The confirmation needs the freed space, and may time out before the next round of uploads.
-		if err := f.trySetRetention(time.Second); err != nil {
-			require.ErrorContains(t, err, "the change is recorded")
-		}
+		require.NoError(t, f.trySetRetention(time.Second))
 		time.Sleep(time.Minute)
 		require.False(t, f.hasLargeSegment())
 	})
