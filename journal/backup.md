@@ -173,5 +173,5 @@ In this order:
    A new history can then no longer upload everything again: its marks start at the last common segment object, and its first object names the former history, which the collector must keep.
 5. **Undelete** is built; see [undelete.md](undelete.md).
 6. **A new store.** A counter beside the identity, repeated in the marks, lets an operator start the backup again after its objects are lost.
-7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records. The frames' three hashes could be recomputed instead of stored, which payments need to reach a quarter of their size.
+7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records.
    Steady changes of a catalog of 100,000 logs upload it every 5 s, where deltas would do.

@@ -56,7 +56,7 @@ Integers are little-endian, and hashes are XXH3-64. An object is a header, one o
 | 0 | The salt's first 8 bytes | |
 | 8 | Block number, u32 | The index block follows the last content block |
 | 12 | Payload size, u32 | Lets a tool walk an object that has lost its index |
-| 16 | Kind, u32 | 1 raw, 2 one zstd frame, 3 index |
+| 16 | Kind, u32 | 1 raw, 2 one zstd frame, 3 index, 4 [packed frames](../docs/storage-format.md#packed-frames) |
 | 20 | Low 32 bits of the hash of bytes 0 to 20 | |
 | 24 | Payload, then a tag of 16 bytes | |
 
@@ -96,7 +96,7 @@ random IDs. The framed columns add a model of a frame's header and a UUID as ide
 The first guess was 256 KiB. It saves 3% of the bucket, and makes a point read four times as large. Plaintext costs 2.3–2.7 s/GB to write and 1.4–2.0 to read,
 so encryption is near the noise. At 40 MB/s, writing takes 0.11 to 0.14 of a core.
 
-**With one keyed record per frame, payments miss the target of a quarter:** 26.3% of the framed size is about a third of the JSON. No level of zstd helps, because
+**With one keyed record per frame, payments at first missed the target of a quarter:** 26.3% of the framed size is about a third of the JSON. No level of zstd helps, because
 the frame's three hashes and its key are random:
 
 | Level, at 64 KiB and 1 record per frame | Stored | Write, CPU s/GB |
@@ -105,7 +105,15 @@ the frame's three hashes and its key are random:
 | Default | 26.7% | 6.5–7.9 |
 | Better | 26.1% | 17–25 |
 
-The hashes can be recomputed, so a segment's encoding above the envelope could omit them. That is not built or measured.
+So a block now omits what it can recompute, and compresses numbers, key hashes and bodies separately. It finds the frames by their checksums, so offsets in an object's content stay as they were, and no reader
+above the envelope changed. An encoding of whole ranges would have needed its own index. With real frames, on a loaded machine, in three alternating runs:
+
+| 64 KiB, relative to the JSON | Stored | Write, CPU s/GB | Read, CPU s/GB |
+|---|---|---|---|
+| 1 record per frame, before | 32.5% | 4.6–5.4 | 1.7–2.1 |
+| **Packed** | **22.6%** | 3.4–4.9 | 2.6–3.2 |
+| 10 records per frame, before | 19.1% | 4.0–4.5 | 1.9–2.3 |
+| Packed | 17.9% | 5.1–5.4 | 2.2–2.5 |
 
 A read of 128 MiB from memory with 50 ms added to each request, on two cores, including `Open` and the doubling of the read-ahead:
 

@@ -2,7 +2,6 @@ package envelope_test
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,15 +10,18 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/envelope"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 const benchmarkContentBytes = 32 << 20
 
 // generatePayments returns synthetic JSON payments with three random IDs each, and Zipf-distributed merchants and
-// customers. If recordsPerFrame is not 0, a model of a frame's header and a UUID as its key precede so many records.
-func generatePayments(sizeBytes, recordsPerFrame int) []byte {
+// customers. If recordsPerFrame is not 0, so many share a frame with an idempotency key. jsonBytes is their size without the frames.
+func generatePayments(sizeBytes, recordsPerFrame int) (content []byte, jsonBytes int) {
 	random := rand.New(rand.NewPCG(1, 1))
 	merchants, customers := rand.NewZipf(random, 1.2, 1, 50_000), rand.NewZipf(random, 1.05, 10, 10_000_000)
 	selectValue := func(values ...string) string { return values[min(random.IntN(len(values)), random.IntN(len(values)))] }
@@ -29,22 +31,11 @@ func generatePayments(sizeBytes, recordsPerFrame int) []byte {
 	}
 	const idMultiplier = 0x9e3779b97f4a7c15
 	var data []byte
-	var frameHash uint64
+	var end store.Position
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-	for offset := 0; len(data) < sizeBytes; offset++ {
+	for offset := 0; len(content) < sizeBytes; offset++ {
 		now = now.Add(time.Duration(random.ExpFloat64() * float64(time.Millisecond)))
 		merchant, customer := (merchants.Uint64()+1)*idMultiplier, (customers.Uint64()+1)*idMultiplier
-		if recordsPerFrame > 0 && offset%recordsPerFrame == 0 {
-			previousHash := frameHash
-			frameHash = random.Uint64()
-			for _, field := range []uint64{
-				frameHash ^ random.Uint64(), previousHash, uint64(offset), uint64(now.UnixNano()), uint64(recordsPerFrame)<<32 | (600 + random.Uint64N(20)),
-				uint64(recordsPerFrame)<<32 | 36<<16 | 0x102, random.Uint64(), uint64(now.UnixNano()), uint64(len(data)),
-			} {
-				data = binary.LittleEndian.AppendUint64(data, field)
-			}
-			data = append(data, generateUUID()...)
-		}
 		data = fmt.Appendf(data, `{"id":"%s","type":"payment.%s","created_at":"%s","amount":%d,"currency":"%s","merchant_id":"mer_%012x",`+
 			`"customer_id":"cus_%012x","payment_method":{"type":"card","brand":"%s","last4":"%04d","exp_month":%d,"exp_year":%d,"country":"%s"},`+
 			`"capture_method":"%s","risk":{"score":%d,"three_d_secure":"%s"},"authorization_code":"%06d","order_id":"ord_%010x","trace_id":"%016x"}`,
@@ -53,8 +44,41 @@ func generatePayments(sizeBytes, recordsPerFrame int) []byte {
 			[]string{"visa", "mastercard", "amex"}[customer%3], customer%10000, 1+customer%12, 2027+customer%5,
 			[]string{"US", "US", "GB", "DE", "FR", "CA", "NL"}[customer%7], selectValue("automatic", "manual"), random.IntN(100),
 			selectValue("not_required", "authenticated", "attempted"), random.IntN(1_000_000), random.Uint64()>>24, random.Uint64())
+		if recordsPerFrame > 0 && (offset+1)%recordsPerFrame != 0 {
+			continue
+		}
+		jsonBytes += len(data)
+		if recordsPerFrame == 0 {
+			content = append(content, data...)
+		} else {
+			// The wall clock and the log time of a leader are read at different moments.
+			logTime := now.UnixNano()%1e15 + random.Int64N(200)
+			key := sequencer.Key{
+				Hash: xxh3.HashString128(generateUUID()).Bytes(), PayloadHash: xxh3.Hash(data), Offset: end.Offset,
+				TimeSeconds: uint32(logTime / 1e9), HasCreationTime: true,
+			}
+			batch := store.Batch{Timestamp: now.UnixNano(), RecordCount: uint32(recordsPerFrame), Records: data, Annotation: sequencer.AppendKey(nil, &key)}
+			content, end = store.AppendRecordsFrame(content, end, batch, store.Progress{LogTime: logTime, TotalBytes: uint64(jsonBytes)})
+		}
+		data = data[:0]
 	}
-	return data[:sizeBytes]
+	return content, jsonBytes
+}
+
+func TestKeyedPaymentsTakeAtMostAQuarterOfTheirSize(t *testing.T) {
+	content, jsonBytes := generatePayments(1<<20, 1)
+	options := envelope.Options{Keyring: newOptions(t, firstKey).Keyring}
+	stored := encodeObject(t, objectName, content, options)
+	require.Less(t, len(stored), jsonBytes/4)
+	objects, _ := newStore(t, stored)
+	object, err := envelope.Open(t.Context(), objects, objectName, options)
+	require.NoError(t, err)
+	reader, err := object.NewReader(t.Context(), 0, object.Size())
+	require.NoError(t, err)
+	defer reader.Close()
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, actual))
 }
 
 func readCPUTime(b *testing.B) time.Duration {
@@ -73,7 +97,7 @@ func measureCPUTime(b *testing.B, contentBytes int, processContent func()) {
 	b.ReportMetric((readCPUTime(b)-startTime).Seconds()/float64(b.N)/float64(contentBytes)*1e9, "CPU-s/GB")
 }
 
-func benchmarkWrite(b *testing.B, content []byte, options envelope.Options) {
+func benchmarkWrite(b *testing.B, content []byte, jsonBytes int, options envelope.Options) {
 	var output bytes.Buffer
 	measureCPUTime(b, len(content), func() {
 		output.Reset()
@@ -83,7 +107,7 @@ func benchmarkWrite(b *testing.B, content []byte, options envelope.Options) {
 		require.NoError(b, err)
 		require.NoError(b, writer.Close())
 	})
-	b.ReportMetric(100*float64(output.Len())/float64(len(content)), "%stored")
+	b.ReportMetric(100*float64(output.Len())/float64(jsonBytes), "%stored")
 }
 
 func benchmarkRead(b *testing.B, content []byte, options envelope.Options, isDelayed bool) {
@@ -107,25 +131,25 @@ func benchmarkRead(b *testing.B, content []byte, options envelope.Options, isDel
 func BenchmarkPayments(b *testing.B) {
 	keyring := newOptions(b, firstKey).Keyring
 	for _, recordsPerFrame := range []int{0, 1, 10} {
-		content := generatePayments(benchmarkContentBytes, recordsPerFrame)
+		content, jsonBytes := generatePayments(benchmarkContentBytes, recordsPerFrame)
 		for _, blockKiB := range []int{4, 16, 64, 256, 1024, 4096} {
 			options := envelope.Options{Keyring: keyring, BlockBytes: blockKiB << 10}
 			name := fmt.Sprintf("recordsPerFrame=%d/blockKiB=%d", recordsPerFrame, blockKiB)
-			b.Run(name+"/write", func(b *testing.B) { benchmarkWrite(b, content, options) })
+			b.Run(name+"/write", func(b *testing.B) { benchmarkWrite(b, content, jsonBytes, options) })
 			b.Run(name+"/read", func(b *testing.B) { benchmarkRead(b, content, options, false) })
 		}
 	}
 }
 
 func BenchmarkPlaintext(b *testing.B) {
-	content := generatePayments(benchmarkContentBytes, 0)
-	b.Run("write", func(b *testing.B) { benchmarkWrite(b, content, envelope.Options{AllowsPlaintext: true}) })
+	content, _ := generatePayments(benchmarkContentBytes, 0)
+	b.Run("write", func(b *testing.B) { benchmarkWrite(b, content, len(content), envelope.Options{AllowsPlaintext: true}) })
 	b.Run("read", func(b *testing.B) { benchmarkRead(b, content, envelope.Options{AllowsPlaintext: true}, false) })
 }
 
 // BenchmarkReadWithDelay opens and reads an object with requestDelay added to each request.
 func BenchmarkReadWithDelay(b *testing.B) {
-	content := generatePayments(4*benchmarkContentBytes, 0)
+	content, _ := generatePayments(4*benchmarkContentBytes, 0)
 	for _, readAheadCount := range []int{1, 4, 8, 16} {
 		options := envelope.Options{Keyring: newOptions(b, firstKey).Keyring, ReadAheadCount: readAheadCount}
 		b.Run(fmt.Sprint("readAheadCount=", readAheadCount), func(b *testing.B) { benchmarkRead(b, content, options, true) })

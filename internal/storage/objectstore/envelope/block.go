@@ -11,6 +11,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // newEncoder and newDecoder start no goroutine. Their results are not shared or pooled, because they hold a channel,
@@ -120,8 +122,8 @@ func (c *blockCodec) decodeBlock(decoder *zstd.Decoder, content, stored []byte, 
 	}
 	switch kind {
 	case kindRaw:
-	case kindZstd:
-		payload, err = decoder.DecodeAll(payload, content[:0:len(content)])
+	case kindZstd, kindPacked:
+		payload, err = decompressBlock(decoder, content, payload, kind)
 		if err != nil {
 			// The cause can be io.ErrUnexpectedEOF, which must not look like the end of the content.
 			return fmt.Errorf("%w: block %d does not decompress into %d bytes: %s", ErrDamaged, blockIndex, len(content), err.Error())
@@ -134,4 +136,17 @@ func (c *blockCodec) decodeBlock(decoder *zstd.Decoder, content, stored []byte, 
 	}
 	copy(content, payload) // Free if the decoder has written in place.
 	return nil
+}
+
+// decompressBlock returns its result in content if that has the right size.
+func decompressBlock(decoder *zstd.Decoder, content, payload []byte, kind blockKind) ([]byte, error) {
+	content = content[:0:len(content)]
+	if kind == kindZstd {
+		return decoder.DecodeAll(payload, content)
+	}
+	packed, err := decoder.DecodeAll(payload, make([]byte, 0, cap(content)))
+	if err != nil {
+		return nil, err
+	}
+	return store.UnpackFrames(content, packed)
 }

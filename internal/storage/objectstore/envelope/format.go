@@ -41,6 +41,8 @@ const (
 	kindRaw   blockKind = 1
 	kindZstd  blockKind = 2
 	kindIndex blockKind = 3
+	// kindPacked has one zstd frame for each part of store.PackFrames.
+	kindPacked blockKind = 4
 )
 
 var byteOrder = binary.LittleEndian

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 var errClosed = errors.New("envelope stream is closed")
@@ -24,6 +25,7 @@ type Writer struct {
 
 	// pending is the content of the next block.
 	pending, compressed, sealed []byte
+	packed                      [][]byte
 	indexEntries                []byte
 	blockCount                  int
 	contentBytes                int64
@@ -80,8 +82,16 @@ func (w *Writer) flushBlock() error {
 	if w.blockCount == MaxBlockCount {
 		return fmt.Errorf("%w: the content exceeds %d blocks of BlockBytes=%d", objectstore.ErrInvalidArgument, MaxBlockCount, w.header.BlockBytes)
 	}
-	w.compressed = w.encoder.EncodeAll(w.pending, w.compressed[:0])
-	kind, payload := kindZstd, w.compressed
+	w.packed = store.PackFrames(w.packed, w.pending)
+	kind, parts := kindPacked, w.packed
+	if packedBytes := len(parts[0]) + len(parts[1]) + len(parts[2]); packedBytes == 0 || packedBytes > len(w.pending) {
+		kind, parts = kindZstd, [][]byte{w.pending}
+	}
+	w.compressed = w.compressed[:0]
+	for _, part := range parts {
+		w.compressed = w.encoder.EncodeAll(part, w.compressed)
+	}
+	payload := w.compressed
 	if len(w.compressed) >= len(w.pending) {
 		kind, payload = kindRaw, w.pending
 	}
