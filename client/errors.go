@@ -29,7 +29,7 @@ var (
 	// ErrOffsetOutOfRange means that the offset is not between Error.FirstOffset and Error.NextOffset:
 	// retention has removed it, the log ends before it, or it is from before a forced recovery.
 	ErrOffsetOutOfRange = errors.New("offset out of range")
-	// ErrUnauthenticated means that the token is missing, unknown or revoked.
+	// ErrUnauthenticated means that the token is missing, unknown, revoked or expired.
 	ErrUnauthenticated = errors.New("unauthenticated")
 	// ErrPermissionDenied means that the token lacks the right.
 	ErrPermissionDenied = errors.New("permission denied")

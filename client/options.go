@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -44,7 +43,7 @@ type config struct {
 	compressionEnabled bool
 	tls                *tls.Config
 	authorityPath      string
-	token              string
+	token              *tokenSource
 	// dial is nil without WithDialer.
 	dial func(context.Context, string) (net.Conn, error)
 }
@@ -116,12 +115,6 @@ func WithAuthorityFile(path string) Option {
 	return func(c *config) { c.authorityPath = path }
 }
 
-// WithToken sends token as a bearer token with every call. Without TLS, it travels unencrypted.
-// New rejects a token that contains whitespace, such as the final newline of a token file.
-func WithToken(token string) Option {
-	return func(c *config) { c.token = token }
-}
-
 // WithDialer opens every connection through dial, for a tunnel or an in-memory network. address is HOST:PORT, as given
 // to New or advertised by a node. The client adds TLS itself. A nil dial selects the default, TCP.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
@@ -145,8 +138,8 @@ func newConfig(options []Option) (config, error) {
 	for _, option := range options {
 		option(&c)
 	}
-	if strings.ContainsFunc(c.token, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return c, fmt.Errorf("%w: the token must be printable ASCII without whitespace; trim the final newline of a token file", ErrInvalid)
+	if err := c.token.validate(); err != nil {
+		return c, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	c.appendTimeout = min(c.appendTimeout, maxAppendTimeout)
 	const minSilenceTimeout = 2 * weirv1.AppendHeartbeatInterval
@@ -192,16 +185,8 @@ func (c *config) buildDialOptions(transport credentials.TransportCredentials) []
 	if c.dial != nil {
 		options = append(options, grpc.WithContextDialer(c.dial))
 	}
-	if c.token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.token)))
+	if c.token.loadToken() != "" {
+		options = append(options, grpc.WithPerRPCCredentials(c.token))
 	}
 	return options
 }
-
-type bearerToken string
-
-func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
-}
-
-func (bearerToken) RequireTransportSecurity() bool { return false }

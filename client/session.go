@@ -39,6 +39,8 @@ type session struct {
 	relay *session
 	// entryRequest is the value of weirv1.EntryHeader, or "". It is set before run.
 	entryRequest string
+	// token is the one from just before the append stream was opened. It is set before the first response.
+	token string
 	// isEntry is that of the first response. Such a session belongs to the client's entrySet, and not to node.
 	isEntry  atomic.Bool
 	lifetime context.Context
@@ -155,6 +157,7 @@ func (s *session) run() *weirv1.Error {
 	if s.entryRequest != "" {
 		headers = append(headers, weirv1.EntryHeader, s.entryRequest)
 	}
+	s.token = s.node.client.config.token.loadToken()
 	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx, headers...))
 	if err == nil {
 		goroutines.Go(func() { s.sendBatches(stream) })
@@ -163,7 +166,7 @@ func (s *session) run() *weirv1.Error {
 	s.end(err)
 	goroutines.Wait()
 	_ = connection.Close() // It fails only if the connection is already closed.
-	return classifyCallError(address, context.Cause(ctx))
+	return s.convertTokenRefusal(classifyCallError(address, context.Cause(ctx)))
 }
 
 // enqueueAttempt adds the append to the next batch. If it returns a failure, nothing was sent. It leaves the encoding
@@ -295,6 +298,11 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	}
 	if response.otherFields.HasManyClients && s.hasClusterVersion4.Load() {
 		s.node.client.entries.recordCrowding()
+	}
+	for index := range response.results {
+		if result := &response.results[index]; result.Error != nil {
+			result.Error = s.convertTokenRefusal(result.Error)
+		}
 	}
 	deliverResults(answered, response.results)
 	s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)

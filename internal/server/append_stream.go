@@ -157,7 +157,7 @@ func (a *appendStream) sendPendingResults() error {
 		case <-a.responseDue:
 			err := a.sendQueuedResults()
 			// The guard refuses the heartbeats of a revoked token.
-			if err != nil && !errors.Is(err, security.ErrUnknownToken) {
+			if err != nil && !security.IsEndedToken(err) {
 				return err
 			}
 		case err := <-waitResult:
@@ -321,6 +321,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	for _, request := range appends {
 		switch caller, refusal := a.checkAppend(state, localNode, request); {
 		case refusal != nil:
+			a.recordRefusedAppend(caller, request, refusal)
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
 		case a.isEntry && localNode.Leader(ids.LogID(request.LogId)) != a.service.cluster.NodeID():
 			a.forwardAppend(state, request, nowMs, queueDelay)

@@ -21,7 +21,7 @@ func (s *logService) SetCursor(
 		if err := s.checkOffsetLog(log, &request.Offset); err != nil {
 			return nil, err
 		}
-		nextToken, err := s.updateCursor(ctx, localNode, node.CursorUpdate{
+		nextToken, err := s.updateCursor(ctx, localNode, request.Log, node.CursorUpdate{
 			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
 			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,
 		})
@@ -41,18 +41,11 @@ func (s *logService) DeleteCursor(
 		update := node.CursorUpdate{
 			Log: log, Name: request.Name, FencingToken: request.FencingToken, Producer: request.Producer,
 		}
-		_, err := s.updateCursor(ctx, localNode, update)
+		_, err := s.updateCursor(ctx, localNode, request.Log, update)
 		return &weirv1.DeleteCursorResponse{}, err
 	}
 	call := newLeaderCall(s, weirv1.LogServiceClient.DeleteCursor, request, callLocal)
 	return runCursorUpdate(ctx, s, call, &request.FencingToken)
-}
-
-func (s *logService) updateCursor(ctx context.Context, localNode Node, update node.CursorUpdate) (nextToken uint64, err error) {
-	if err := s.cluster.Catalog().CheckCursorName("cursor", update.Name); err != nil {
-		return 0, err
-	}
-	return localNode.UpdateCursor(ctx, update)
 }
 
 // runCursorUpdate serves call. token is the fencing token field of its request.
@@ -64,7 +57,7 @@ func runCursorUpdate[Response any](
 		return response, err
 	}
 	defer endCall()
-	return forward.UpdateCursor(ctx, s.forwarder, call, token)
+	return forward.UpdateCursor(s.forwardCursorOrigin(ctx), s.forwarder, call, token)
 }
 
 func (s *logService) ListCursors(

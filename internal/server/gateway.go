@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -15,6 +16,8 @@ import (
 type Gateway struct {
 	// Guard is nil without authentication.
 	Guard *security.Guard
+	// Audit receives the refusals that do not come from Services.
+	Audit *audit.Log
 	// Services calls the unary methods of the log and admin services, with the token of security.AddToken.
 	Services grpc.ClientConnInterface
 
@@ -26,7 +29,7 @@ type Gateway struct {
 // NewGateway returns a gateway. maxConnections, unless zero, lowers its limit on connections.
 func (s *Server) NewGateway(maxConnections int) *Gateway {
 	return &Gateway{
-		Guard: s.guard, Services: s.localConnection, server: s,
+		Guard: s.guard, Audit: s.config.Audit, Services: s.localConnection, server: s,
 		requests:       newRequestBudget(budget.GatewayDecodedRequests.ComputeBytes(s.config.MemoryBytes)),
 		maxConnections: s.computeConnectionLimit(maxConnections),
 	}

@@ -13,6 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -23,6 +24,12 @@ func (s *Server) admitRequests(pattern string, next http.Handler) http.Handler {
 	class := security.ClassifyRoute(pattern)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := s.guard.AuthorizeRoute(request.Context(), pattern, request.Header.Values("Authorization"))
+		if audit.IsRefusal(err) {
+			s.config.Audit.Record(audit.KindRefusal, audit.Event{
+				Origin:    audit.Origin{Caller: s.guard.DescribeAuthorization(request.Header.Values("Authorization")), Address: request.RemoteAddr},
+				Operation: "HTTP " + request.Method, Detail: request.URL.EscapedPath(),
+			}, err)
+		}
 		weight := int64(1)
 		if request.ProtoMajor > 1 && class == security.ClassClient {
 			weight = http2CallWeight

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -31,14 +29,18 @@ type routedRequest struct {
 
 type routedRequestKey struct{}
 
+// remoteAddress is the net.Addr of an HTTP client.
+type remoteAddress string
+
+func (remoteAddress) Network() string  { return "tcp" }
+func (a remoteAddress) String() string { return string(a) }
+
 // attachRoutedRequest is a runtime.Middleware. It also makes the HTTP client the call's peer.
 func attachRoutedRequest(next runtime.HandlerFunc) runtime.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request, pathParameters map[string]string) {
 		routed := &routedRequest{ReadCloser: request.Body, request: request, pathParameters: pathParameters}
 		ctx := context.WithValue(request.Context(), routedRequestKey{}, routed)
-		if address, err := netip.ParseAddrPort(request.RemoteAddr); err == nil {
-			ctx = peer.NewContext(ctx, &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)})
-		}
+		ctx = peer.NewContext(ctx, &peer.Peer{Addr: remoteAddress(request.RemoteAddr)})
 		request = request.WithContext(ctx)
 		request.Body = routed
 		next(writer, request, pathParameters)

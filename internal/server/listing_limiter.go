@@ -17,6 +17,8 @@ const maxConcurrentListings = 4
 type listingLimiter struct {
 	// slots is keyed by full method name. Each method has its own, because some of them call another.
 	slots map[string]*semaphore.Weighted
+	// localSlots are for the calls that a listing of the cluster makes to each node, with the same method.
+	localSlots *semaphore.Weighted
 	// responses is separate from the budget of reads, so that stuck readers do not hide the status.
 	responses responseBudget
 }
@@ -24,10 +26,12 @@ type listingLimiter struct {
 func newListingLimiter(bufferBytes int64) *listingLimiter {
 	limiter := &listingLimiter{
 		slots: map[string]*semaphore.Weighted{}, responses: responseBudget{limitBytes: bufferBytes},
+		localSlots: semaphore.NewWeighted(maxConcurrentListings),
 	}
 	for _, fullMethodName := range []string{
 		weirv1.AdminService_GetStatus_FullMethodName, weirv1.AdminService_GetNodeStatus_FullMethodName,
 		weirv1.AdminService_ListLogs_FullMethodName, weirv1.AdminService_Verify_FullMethodName,
+		weirv1.AdminService_GetUsage_FullMethodName, weirv1.AdminService_ListAuditEvents_FullMethodName,
 	} {
 		limiter.slots[fullMethodName] = semaphore.NewWeighted(maxConcurrentListings)
 	}
@@ -38,7 +42,11 @@ func newListingLimiter(bufferBytes int64) *listingLimiter {
 func (l *listingLimiter) callHandler(
 	ctx context.Context, fullMethodName string, request any, handler grpc.UnaryHandler,
 ) (any, error) {
-	if slots := l.slots[fullMethodName]; slots != nil && !namesItsLogs(request) {
+	slots := l.slots[fullMethodName]
+	if query, isQuery := request.(interface{ GetLocal() bool }); isQuery && query.GetLocal() {
+		slots = l.localSlots
+	}
+	if slots != nil && !namesItsLogs(request) {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
@@ -62,7 +70,8 @@ func namesItsLogs(request any) bool {
 func findLargeListing(response any) sizedMessage {
 	switch response.(type) {
 	case *weirv1.GetStatusResponse, *weirv1.GetNodeStatusResponse, *weirv1.ListLogsResponse, *weirv1.ListNodesResponse,
-		*weirv1.ListTokensResponse, *weirv1.ListCursorsResponse, *weirv1.GetRoutesResponse:
+		*weirv1.ListTokensResponse, *weirv1.ListCursorsResponse, *weirv1.GetRoutesResponse,
+		*weirv1.GetUsageResponse, *weirv1.ListAuditEventsResponse:
 		if listing := response.(sizedMessage); listing.SizeVT() > minReadBytes {
 			return listing
 		}

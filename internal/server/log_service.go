@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/entry"
@@ -34,6 +35,7 @@ type logService struct {
 
 	cluster        Cluster
 	guard          *security.Guard
+	audit          *audit.Log
 	localNode      func() Node
 	maxAppendBytes int
 	stopping       <-chan struct{}
@@ -67,6 +69,7 @@ func newLogService(
 	service := &logService{
 		cluster:         config.Cluster,
 		guard:           guard,
+		audit:           config.Audit,
 		localNode:       config.LocalNode,
 		maxAppendBytes:  config.MaxAppendBytes,
 		stopping:        stopping,
@@ -156,6 +159,7 @@ func (s *logService) GetRoutes(
 		route := &weirv1.Route{Log: name}
 		response.Routes = append(response.Routes, route)
 		if err := cmp.Or(checkStringSize("logs", name), caller.CheckAnyRight(name)); err != nil {
+			s.recordRefusal(ctx, weirv1.LogService_GetRoutes_FullMethodName, err)
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
 			fillRoute(route, state, localNode, log)

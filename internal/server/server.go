@@ -28,6 +28,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/security"
@@ -114,6 +115,8 @@ type Config struct {
 	LeaderNotices *LeaderNotices
 	// Outcomes receives the outcomes of appends, for the status.
 	Outcomes *outcomes.Window
+	// Audit, unless nil, receives refusals, cursor rewinds and administrative changes.
+	Audit *audit.Log
 }
 
 // Server serves gRPC and HTTP.
@@ -164,16 +167,16 @@ func New(config Config) *Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.ChainStreamInterceptor(
-			server.calls.limitStreamRequests, server.checkStreamCluster, server.guard.InterceptStream, server.calls.countStream,
-			server.scheduleStream),
+			server.calls.limitStreamRequests, server.checkStreamCluster, server.auditStream, server.guard.InterceptStream,
+			server.calls.countStream, server.scheduleStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
 	server.logs = newLogService(config, server.guard, server.responses, server.stopping, server.stopped)
-	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), server.localConnection} {
+	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), auditRegistrar{server.logs, server.localConnection}} {
 		weirv1.RegisterLogServiceServer(registrar, server.logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
 	}
-	grpc_health_v1.RegisterHealthServer(limitedRegistrar{limiter: server.calls, next: server.grpcServer},
+	grpc_health_v1.RegisterHealthServer(limitedRegistrar{limiter: server.calls, next: auditRegistrar{server.logs, server.grpcServer}},
 		&healthService{isReady: server.isReady, stopping: server.stopping})
 	reflection.Register(server.grpcServer)
 	return server
@@ -181,7 +184,7 @@ func New(config Config) *Server {
 
 // GRPCServer returns the gRPC server, on which the caller may register more services before Serve.
 func (s *Server) GRPCServer() grpc.ServiceRegistrar {
-	return limitedRegistrar{limiter: s.calls, next: s.guard.WrapRegistrar(s.grpcServer)}
+	return limitedRegistrar{limiter: s.calls, next: s.guard.WrapRegistrar(auditRegistrar{s.logs, s.grpcServer})}
 }
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.

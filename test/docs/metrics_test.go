@@ -12,6 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/server/admin"
 )
 
 func TestMetrics(t *testing.T) {
@@ -48,7 +49,7 @@ func TestMetrics(t *testing.T) {
 		}
 	})
 
-	t.Run("the number of series does not depend on the number of logs", func(t *testing.T) {
+	t.Run("the number of series is bounded whatever the number of logs and consumers", func(t *testing.T) {
 		weir, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 		require.NoError(t, err)
 		defer weir.Close()
@@ -58,7 +59,16 @@ func TestMetrics(t *testing.T) {
 		}
 		_, err = weir.Admin().CreateLogs(t.Context(), request)
 		require.NoError(t, err)
-		require.NoError(t, weir.SetCursor(t.Context(), "log-0", "consumer", 0))
-		require.Equal(t, strings.Count(metrics, "\nweir_"), strings.Count(fetchMetrics(), "\nweir_"))
+		_, err = weir.Append(t.Context(), "log-99", client.Record{}, client.Record{})
+		require.NoError(t, err)
+		for index := range admin.MaxUsageLabels + 10 {
+			require.NoError(t, weir.SetCursor(t.Context(), "log-99", fmt.Sprint("consumer-", index), 1))
+		}
+		require.NoError(t, weir.SetCursor(t.Context(), "log-99", `a"} 1 \`, 0))
+		later := fetchMetrics()
+		require.Equal(t, strings.Count(metrics, "\nweir_")+2*admin.MaxUsageLabels, strings.Count(later, "\nweir_"))
+		require.Contains(t, later, `weir_consumer_lag_records{consumer="a\"} 1 \\"} 2`+"\n")
+		require.Contains(t, later, `weir_consumer_lag_records{consumer=""} 11`+"\n")
+		require.Regexp(t, `weir_log_size_bytes{log="log-99"} [1-9]`, later)
 	})
 }

@@ -65,6 +65,7 @@ var expectedAccess = map[string][]string{
 	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins, "UndeleteLog": clusterAdmins,
 	"DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,
 	"CreateToken": clusterAdmins, "ListTokens": clusterAdmins, "RevokeToken": clusterAdmins,
+	"ListAuditEvents": clusterAdmins, "GetUsage": monitors,
 
 	"Check": everyone, "Health": authenticated, "ServerReflection": authenticated,
 

@@ -152,7 +152,8 @@ func TestTokenCommands(t *testing.T) {
 	tenantTokenPath := filepath.Join(t.TempDir(), "tenant.token")
 	require.NoError(t,
 		os.WriteFile(tenantTokenPath, []byte(f.createToken("tenant", "Append:pay.,monitor", "--rate-limit=500").token+"\r\n"), 0o600))
-	require.Equal(t, "TOKEN   GRANTS               RATE LIMIT\nadmin   admin                none\ntenant  append:pay.,monitor  500/s", f.runAdminCommand("token", "list"))
+	require.Equal(t, "TOKEN   GRANTS               RATE LIMIT  EXPIRY\nadmin   admin                none        never\n"+
+		"tenant  append:pay.,monitor  500/s       never", f.runAdminCommand("token", "list"))
 	for expectedMessage, arguments := range map[string][]string{
 		`"tenant" lacks the admin`:   {"token", "list", "--token-file", tenantTokenPath},
 		`"write" is not RIGHT`:       {"token", "create", "a", "--grant=write"},

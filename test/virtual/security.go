@@ -65,7 +65,7 @@ func (a *access) GetRequestMetadata(ctx context.Context, _ ...string) (map[strin
 // RequireTransportSecurity implements credentials.PerRPCCredentials.
 func (*access) RequireTransportSecurity() bool { return false }
 
-// secureTransport sends each request by HTTPS and with the admin token.
+// secureTransport sends each request by HTTPS and, unless it has a token, with the admin token.
 type secureTransport struct {
 	http.RoundTripper
 	adminToken string
@@ -74,6 +74,8 @@ type secureTransport struct {
 func (s secureTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.URL.Scheme = "https"
-	request.Header.Set(authorizationHeader, "Bearer "+s.adminToken)
+	if request.Header.Get(authorizationHeader) == "" {
+		request.Header.Set(authorizationHeader, "Bearer "+s.adminToken)
+	}
 	return s.RoundTripper.RoundTrip(request)
 }

@@ -331,7 +331,9 @@ type ReplicaStatus struct {
 	// The offsets below next_offset that the log has skipped.
 	Gaps []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The limits that the log has committed, without kafka_log_append_time. Unset until it has had an entry with them.
-	Limits        *LogSettings `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *LogSettings `protobuf:"bytes,41,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The size of the retained records as retention counts it, wherever they are stored. 0 from a node of v0.3.0.
+	RetainedBytes uint64 `protobuf:"varint,70,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *ReplicaStatus) GetLimits() *LogSettings {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
 }
 
 // OffsetRange is the offsets from start up to, and not including, end.
@@ -5147,7 +5156,7 @@ var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\"\x89\x03\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x13weir/v1/audit.proto\x1a\x14weir/v1/backup.proto\x1a\x11weir/v1/log.proto\x1a\x13weir/v1/usage.proto\"\x89\x03\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
@@ -5169,7 +5178,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\"\n" +
 	"\n" +
 	"size_bytes\x18F \x01(\x04H\x00R\tsizeBytes\x88\x01\x01B\r\n" +
-	"\v_size_bytes\"\xca\t\n" +
+	"\v_size_bytes\"\xf1\t\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -5214,7 +5223,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_on_loan\x18  \x01(\bR\bisOnLoan\x12(\n" +
 	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\x12,\n" +
-	"\x06limits\x18) \x01(\v2\x14.weir.v1.LogSettingsR\x06limits\"5\n" +
+	"\x06limits\x18) \x01(\v2\x14.weir.v1.LogSettingsR\x06limits\x12%\n" +
+	"\x0eretained_bytes\x18F \x01(\x04R\rretainedBytes\"5\n" +
 	"\vOffsetRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\x9d\x02\n" +
@@ -5592,7 +5602,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\x86\x12\n" +
+	"\fRIGHT_CURSOR\x10\x052\xc3\x13\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -5611,7 +5621,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\tGetStatus\x12\x19.weir.v1.GetStatusRequest\x1a\x1a.weir.v1.GetStatusResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12`\n" +
 	"\rGetNodeStatus\x12\x1d.weir.v1.GetNodeStatusRequest\x1a\x1e.weir.v1.GetNodeStatusResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
-	"\x12\b/v1/node\x129\n" +
+	"\x12\b/v1/node\x12R\n" +
+	"\bGetUsage\x12\x18.weir.v1.GetUsageRequest\x1a\x19.weir.v1.GetUsageResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/usage\x129\n" +
 	"\x06Verify\x12\x16.weir.v1.VerifyRequest\x1a\x17.weir.v1.VerifyResponse\x12N\n" +
 	"\rComputeHashes\x12\x1d.weir.v1.ComputeHashesRequest\x1a\x1e.weir.v1.ComputeHashesResponse\x12T\n" +
 	"\x0fGetBackupStatus\x12\x1f.weir.v1.GetBackupStatusRequest\x1a .weir.v1.GetBackupStatusResponse\x12K\n" +
@@ -5628,7 +5639,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1b.weir.v1.CreateTokenRequest\x1a\x1c.weir.v1.CreateTokenResponse\x12E\n" +
 	"\n" +
 	"ListTokens\x12\x1a.weir.v1.ListTokensRequest\x1a\x1b.weir.v1.ListTokensResponse\x12H\n" +
-	"\vRevokeToken\x12\x1b.weir.v1.RevokeTokenRequest\x1a\x1c.weir.v1.RevokeTokenResponseB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
+	"\vRevokeToken\x12\x1b.weir.v1.RevokeTokenRequest\x1a\x1c.weir.v1.RevokeTokenResponse\x12g\n" +
+	"\x0fListAuditEvents\x12\x1f.weir.v1.ListAuditEventsRequest\x1a .weir.v1.ListAuditEventsResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/auditB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
 
 var (
 	file_weir_v1_admin_proto_rawDescOnce sync.Once
@@ -5723,14 +5735,18 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*NodeBackupStatus)(nil),         // 75: weir.v1.NodeBackupStatus
 	(*StoredRecord)(nil),             // 76: weir.v1.StoredRecord
 	(*AppendOutcomes)(nil),           // 77: weir.v1.AppendOutcomes
-	(*GetBackupStatusRequest)(nil),   // 78: weir.v1.GetBackupStatusRequest
-	(*VerifyBackupRequest)(nil),      // 79: weir.v1.VerifyBackupRequest
-	(*RestoreRequest)(nil),           // 80: weir.v1.RestoreRequest
-	(*UndeleteLogRequest)(nil),       // 81: weir.v1.UndeleteLogRequest
-	(*GetBackupStatusResponse)(nil),  // 82: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 83: weir.v1.VerifyBackupResponse
-	(*RestoreResponse)(nil),          // 84: weir.v1.RestoreResponse
-	(*UndeleteLogResponse)(nil),      // 85: weir.v1.UndeleteLogResponse
+	(*GetUsageRequest)(nil),          // 78: weir.v1.GetUsageRequest
+	(*GetBackupStatusRequest)(nil),   // 79: weir.v1.GetBackupStatusRequest
+	(*VerifyBackupRequest)(nil),      // 80: weir.v1.VerifyBackupRequest
+	(*RestoreRequest)(nil),           // 81: weir.v1.RestoreRequest
+	(*UndeleteLogRequest)(nil),       // 82: weir.v1.UndeleteLogRequest
+	(*ListAuditEventsRequest)(nil),   // 83: weir.v1.ListAuditEventsRequest
+	(*GetUsageResponse)(nil),         // 84: weir.v1.GetUsageResponse
+	(*GetBackupStatusResponse)(nil),  // 85: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 86: weir.v1.VerifyBackupResponse
+	(*RestoreResponse)(nil),          // 87: weir.v1.RestoreResponse
+	(*UndeleteLogResponse)(nil),      // 88: weir.v1.UndeleteLogResponse
+	(*ListAuditEventsResponse)(nil),  // 89: weir.v1.ListAuditEventsResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	72, // 0: weir.v1.LogSettings.kafka_config:type_name -> weir.v1.LogSettings.KafkaConfigEntry
@@ -5783,53 +5799,57 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	33, // 47: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
 	35, // 48: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
 	39, // 49: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	42, // 50: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	47, // 51: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	78, // 52: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
-	79, // 53: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	80, // 54: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	81, // 55: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
-	50, // 56: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	52, // 57: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	54, // 58: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	56, // 59: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	58, // 60: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	60, // 61: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	62, // 62: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	66, // 63: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	68, // 64: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	70, // 65: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	11, // 66: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	13, // 67: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	15, // 68: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	17, // 69: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	19, // 70: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	21, // 71: weir.v1.AdminService.TrimLog:output_type -> weir.v1.TrimLogResponse
-	23, // 72: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	25, // 73: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	27, // 74: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	32, // 75: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	34, // 76: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	38, // 77: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	40, // 78: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	43, // 79: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	48, // 80: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	82, // 81: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	83, // 82: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	84, // 83: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	85, // 84: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
-	51, // 85: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	53, // 86: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	55, // 87: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	57, // 88: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	59, // 89: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	61, // 90: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	63, // 91: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	67, // 92: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	69, // 93: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	71, // 94: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	66, // [66:95] is the sub-list for method output_type
-	37, // [37:66] is the sub-list for method input_type
+	78, // 50: weir.v1.AdminService.GetUsage:input_type -> weir.v1.GetUsageRequest
+	42, // 51: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	47, // 52: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	79, // 53: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
+	80, // 54: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
+	81, // 55: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	82, // 56: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
+	50, // 57: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	52, // 58: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	54, // 59: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	56, // 60: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	58, // 61: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	60, // 62: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	62, // 63: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	66, // 64: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	68, // 65: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	70, // 66: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	83, // 67: weir.v1.AdminService.ListAuditEvents:input_type -> weir.v1.ListAuditEventsRequest
+	11, // 68: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 69: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 70: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 71: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 72: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 73: weir.v1.AdminService.TrimLog:output_type -> weir.v1.TrimLogResponse
+	23, // 74: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	25, // 75: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	27, // 76: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	32, // 77: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	34, // 78: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	38, // 79: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	40, // 80: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	84, // 81: weir.v1.AdminService.GetUsage:output_type -> weir.v1.GetUsageResponse
+	43, // 82: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	48, // 83: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	85, // 84: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	86, // 85: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	87, // 86: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	88, // 87: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
+	51, // 88: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	53, // 89: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	55, // 90: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	57, // 91: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	59, // 92: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	61, // 93: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	63, // 94: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	67, // 95: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	69, // 96: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	71, // 97: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	89, // 98: weir.v1.AdminService.ListAuditEvents:output_type -> weir.v1.ListAuditEventsResponse
+	68, // [68:99] is the sub-list for method output_type
+	37, // [37:68] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -5840,8 +5860,10 @@ func file_weir_v1_admin_proto_init() {
 	if File_weir_v1_admin_proto != nil {
 		return
 	}
+	file_weir_v1_audit_proto_init()
 	file_weir_v1_backup_proto_init()
 	file_weir_v1_log_proto_init()
+	file_weir_v1_usage_proto_init()
 	file_weir_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}

@@ -225,6 +225,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UploadedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedOffset))
 		i--
@@ -4849,6 +4856,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.UploadedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadedOffset))
 	}
+	if m.RetainedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7878,6 +7888,25 @@ func (m *ReplicaStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20051,6 +20080,25 @@ func (m *ReplicaStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -91,3 +92,11 @@ func formatBytes[T int64 | uint64](byteCount T) string {
 
 // formatOptional returns text, or a dash that keeps an empty table cell visible.
 func formatOptional(text string) string { return cmp.Or(text, "-") }
+
+// formatUserText is formatOptional for text from any caller. It escapes what a terminal or a table would interpret.
+func formatUserText(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.Quote(text)
+	}
+	return formatOptional(text)
+}

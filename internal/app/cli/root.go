@@ -79,6 +79,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAppendCommand(options),
 		newArchiveCommand(options),
+		newAuditCommand(options),
 		newBackupCommand(options),
 		newBenchCommand(options),
 		newCertsCommand(options),
@@ -94,6 +95,7 @@ func NewRootCommand() *cobra.Command {
 		newServeCommand(options),
 		newStatusCommand(options),
 		newTokenCommand(options),
+		newUsageCommand(options),
 		newVerifyCommand(options),
 		newVersionCommand(options),
 	)

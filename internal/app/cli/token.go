@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,9 +29,15 @@ func newTokenCreateCommand(options *globalOptions) *cobra.Command {
 	}
 	grants := command.Flags().StringSlice("grant", nil, "a right of the token, as `RIGHT[:PREFIX]`; can be repeated")
 	rateLimit := command.Flags().Uint32("rate-limit", 0, "appends and reads per second that each node serves for the token; 0 is no limit")
+	lifetime := command.Flags().Duration("expires-in", 0, "time after which the token expires, such as 90d; without it, never")
 	_ = command.MarkFlagRequired("grant") // It fails only for an unknown flag.
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		request := &weirv1.CreateTokenRequest{Name: arguments[0], RateLimit: *rateLimit}
+		// An unset shell variable must not give a token that never expires.
+		if command.Flags().Changed("expires-in") && *lifetime < time.Millisecond {
+			return fmt.Errorf("--expires-in=%v must be at least 1ms", *lifetime)
+		}
+		request.LifetimeMs = uint64(lifetime.Milliseconds())
 		for _, text := range *grants {
 			grant, err := parseGrant(text)
 			if err != nil {
@@ -70,7 +77,7 @@ func newTokenListCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		return options.printResult(command, response, func(text *textOutput) {
-			text.addRow("TOKEN", "GRANTS", "RATE LIMIT")
+			text.addRow("TOKEN", "GRANTS", "RATE LIMIT", "EXPIRY")
 			for _, token := range response.Tokens {
 				grants := make([]string, len(token.Grants))
 				for index, grant := range token.Grants {
@@ -80,10 +87,21 @@ func newTokenListCommand(options *globalOptions) *cobra.Command {
 				if token.RateLimit > 0 {
 					rateLimit = fmt.Sprintf("%d/s", token.RateLimit)
 				}
-				text.addRow(token.Name, strings.Join(grants, ","), rateLimit)
+				text.addRow(token.Name, strings.Join(grants, ","), rateLimit, formatExpiry(token.ExpiryUnixMs))
 			}
 		})
 	})
+}
+
+func formatExpiry(expiryUnixMs int64) string {
+	switch expiry := time.UnixMilli(expiryUnixMs).UTC(); {
+	case expiryUnixMs == 0:
+		return "never"
+	case expiry.After(time.Now()):
+		return expiry.Format(time.RFC3339)
+	default:
+		return expiry.Format(time.RFC3339) + " (expired)"
+	}
 }
 
 func newTokenRevokeCommand(options *globalOptions) *cobra.Command {

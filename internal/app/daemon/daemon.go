@@ -26,6 +26,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
 	"github.com/saltmarsh/weir/internal/server/kafka"
 	"github.com/saltmarsh/weir/internal/server/security"
@@ -162,6 +163,8 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	stopWatchdog := time.AfterFunc(math.MaxInt64, host.Abort)
 	defer stopWatchdog.Stop()
 	defer func() { err = errors.Join(err, member.Close()) }()
+	auditLog := audit.New(host.FS, settings.DataDirectory, settings.Name, logger)
+	defer auditLog.Close()
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
@@ -170,7 +173,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	backups := backup.New(member, stores, int64(settings.MemoryLimit), logger)
 	// The node does not wait for these goroutines, because a call to a hung directory cannot be interrupted.
 	go backups.Run(serveContext)
-	clientServer := newServer(host, settings, member, backups, certificates, notices, logger)
+	clientServer := newServer(host, settings, member, backups, certificates, notices, auditLog, logger)
 	servers.Go(func() error { return clientServer.Serve(serveContext, grpcListener, httpListener) })
 	if kafkaListener != nil {
 		gateway := clientServer.NewGateway(host.Descriptors.KafkaConnections)
@@ -278,7 +281,7 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 }
 
 func newServer(host Host, settings config.Node, member *cluster.Cluster, backups *backup.Service,
-	certificates *security.Certificates, notices *server.LeaderNotices, logger *slog.Logger,
+	certificates *security.Certificates, notices *server.LeaderNotices, auditLog *audit.Log, logger *slog.Logger,
 ) *server.Server {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(host.Collectors...)
@@ -287,6 +290,8 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, backups
 	adminService := admin.New(member)
 	adminService.Exit = host.Exit
 	adminService.Backup = backups
+	adminService.Audit = auditLog
+	metrics.MustRegister(adminService.NewUsageCollector())
 	adminService.Network, _ = host.Network.(*socket.FaultyNetwork)
 	adminService.Version = ReadVersion()
 	if certificates != nil {
@@ -308,6 +313,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, backups
 		ThreadCount:        host.ThreadCount,
 		CPU:                cpu,
 		LeaderNotices:      notices,
+		Audit:              auditLog,
 		Admin:              adminService,
 		Certificates:       certificates,
 		Metrics:            metrics,

@@ -132,6 +132,11 @@ func (r *Replica) getUnappliedEntry(position int) checkpoint.CommittedEntry {
 // Cursors returns a copy of the committed cursors.
 func (r *Replica) Cursors() map[string]uint64 { return r.state.Cursors() }
 
+// FindCursor returns the offset of the cursor name, in the same state as Cursors.
+func (r *Replica) FindCursor(name string) (offset uint64, exists bool) {
+	return r.state.FindCursor(name)
+}
+
 // CursorRevision returns the revision of the cursor name, in the same state as Cursors.
 func (r *Replica) CursorRevision(name string) uint64 { return r.state.CursorRevision(name) }
 

@@ -69,6 +69,8 @@ type Status struct {
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
+	// RetainedBytes is the part of CommittedBytes from FirstOffset on, which is what retention limits.
+	RetainedBytes uint64
 	// Backlog is the client entries beyond CheckpointIndex.
 	Backlog raft.LogSize
 	// ApplyBehind is the time since apply was last up to date with the committed entries.
@@ -165,7 +167,8 @@ func (r *Replica) Status() Status {
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
 		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
-		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(), Gaps: r.state.Gaps(),
+		RetainedBytes: r.state.RetainedBytes(),
+		Backlog:       r.account.Backlog(), Cursors: r.state.Cursors(), Gaps: r.state.Gaps(),
 		FullResources: r.listFullResources(), LacksHistory: r.lacksHistory(), DefersHistory: r.defersHistory(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)

@@ -27,6 +27,9 @@ type CursorUpdate struct {
 	RecoveryGeneration *uint32
 	// Producer, if not nil, makes a retry take no second effect.
 	Producer *weirv1.Producer
+	// OnRewind, if not nil, gets the committed offset of a cursor whose deletion or move to a lower offset has been proposed.
+	// It runs on the shard, and must not block.
+	OnRewind func(formerOffset uint64)
 }
 
 // UpdateCursor commits update, and returns the fencing token for the cursor's next update.
@@ -105,6 +108,10 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	reservation, isAdmitted := s.set.admitCommand(owner.startTime, update.Log, len(data))
 	if !isAdmitted {
 		return errOverloaded
+	}
+	former, exists := hosted.replica.FindCursor(update.Name)
+	if exists && update.OnRewind != nil && (update.Offset == nil || *update.Offset < former) {
+		update.OnRewind(former)
 	}
 	hosted.touch().Propose(data, deadline, replica.Token{Owner: owner, ID: nextToken, Reservation: reservation})
 	return nil

@@ -145,8 +145,12 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 	return response, nil
 }
 
-// computeLogSize returns the size of the records that replica retains or has yet to apply, or 0 for nil.
+// computeLogSize returns the size of the records that the log of replica retains, or 0 for nil.
 func computeLogSize(replica *weirv1.ReplicaStatus) uint64 {
+	if replica.GetRetainedBytes() > 0 || replica.GetFirstOffset() == replica.GetNextOffset() {
+		return replica.GetRetainedBytes()
+	}
+	// A node of v0.3.0 reports only what it stores.
 	return replica.GetStoredBytes() + replica.GetCommittedBytes() - min(replica.GetAppliedBytes(), replica.GetCommittedBytes())
 }
 

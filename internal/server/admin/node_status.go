@@ -140,7 +140,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 		StallCause: string(hosted.StallCause), HasDamage: hosted.HasDamage,
-		LacksHistory: hosted.LacksHistory, MissingHistoryBytes: hosted.MissingHistoryBytes,
+		LacksHistory: hosted.LacksHistory, MissingHistoryBytes: hosted.MissingHistoryBytes, RetainedBytes: hosted.RetainedBytes,
 	}
 	for _, gap := range hosted.Gaps {
 		status.Gaps = append(status.Gaps, &weirv1.OffsetRange{Start: gap.Start, End: gap.End})

@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -46,6 +47,8 @@ type Service struct {
 	Backup *backup.Service
 	// Outcomes is where the server counts appends.
 	Outcomes *outcomes.Window
+	// Audit is the node's audit log, or nil.
+	Audit *audit.Log
 
 	cluster *cluster.Cluster
 }

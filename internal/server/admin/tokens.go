@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -16,6 +18,7 @@ const (
 	firstTokenName    = "admin"
 	secretPrefix      = "weir_"
 	maxGrantsPerToken = 100
+	maxLifetimeMs     = uint64(math.MaxInt64 / time.Millisecond)
 )
 
 // rights is indexed by weirv1.Right.
@@ -52,7 +55,7 @@ func parseGrants(state *catalog.State, requested []*weirv1.Grant) ([]catalog.Gra
 	return grants, nil
 }
 
-// CreateToken returns a new secret and stores its hash.
+// CreateToken returns a new secret and stores its hash. It replaces an expired token of the same name.
 func (s *Service) CreateToken(
 	ctx context.Context, request *weirv1.CreateTokenRequest,
 ) (*weirv1.CreateTokenResponse, error) {
@@ -60,19 +63,33 @@ func (s *Service) CreateToken(
 	if err == nil {
 		err = catalog.ValidateName("token", request.Name)
 	}
+	if err == nil && request.LifetimeMs > maxLifetimeMs {
+		err = fmt.Errorf("%w: lifetime_ms=%d, the limit is %d", catalog.ErrInvalidArgument, request.LifetimeMs, maxLifetimeMs)
+	}
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
 	token, secret := generateToken(request.Name, grants)
 	token.RateLimit = request.RateLimit
+	if request.LifetimeMs > 0 {
+		token.ExpiryUnixMs = time.Now().UnixMilli() + int64(request.LifetimeMs)
+	}
 	if err := s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
-		if state.TokenByName(token.Name) != nil {
-			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
+		delta, addedGrantCount := catalog.Delta{PutTokens: []catalog.Token{token}}, len(grants)
+		if former := state.TokenByName(token.Name); former != nil {
+			if !former.IsExpired(time.Now()) {
+				return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
+			}
+			delta.DeleteTokens = []string{former.Hash}
+			addedGrantCount -= len(former.Grants)
+		}
+		if err := state.RequireClusterVersion("lifetime_ms", ids.ClusterVersion4); err != nil && token.ExpiryUnixMs != 0 {
+			return catalog.Delta{}, err
 		}
 		if err := state.RequireClusterVersion("rate_limit", ids.ClusterVersion4); err != nil && token.RateLimit > 0 {
 			return catalog.Delta{}, err
 		}
-		return catalog.Delta{PutTokens: []catalog.Token{token}}, state.CheckGrantCapacity(len(grants))
+		return delta, state.CheckGrantCapacity(addedGrantCount)
 	}); err != nil {
 		return nil, err
 	}
@@ -87,7 +104,7 @@ func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (
 	}
 	response := &weirv1.ListTokensResponse{}
 	for _, token := range state.Tokens() {
-		entry := &weirv1.Token{Name: token.Name, RateLimit: token.RateLimit}
+		entry := &weirv1.Token{Name: token.Name, RateLimit: token.RateLimit, ExpiryUnixMs: token.ExpiryUnixMs}
 		for _, grant := range token.Grants {
 			entry.Grants = append(entry.Grants, &weirv1.Grant{
 				Right: weirv1.Right(max(0, slices.Index(rights, grant.Right))), LogPrefix: grant.Prefix,
@@ -107,8 +124,10 @@ func (s *Service) RevokeToken(
 		if revoked == nil {
 			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrTokenNotFound, request.Name)
 		}
-		if s.RequireTokens && revoked.IsClusterAdmin() &&
-			!slices.ContainsFunc(state.Tokens(), func(token *catalog.Token) bool { return token != revoked && token.IsClusterAdmin() }) {
+		isOtherAdmin := func(token *catalog.Token) bool {
+			return token != revoked && token.IsClusterAdmin() && !token.IsExpired(time.Now())
+		}
+		if s.RequireTokens && revoked.IsClusterAdmin() && !slices.ContainsFunc(state.Tokens(), isOtherAdmin) {
 			return catalog.Delta{}, fmt.Errorf("%w: %q is the last admin token; create another first",
 				catalog.ErrPrecondition, request.Name)
 		}

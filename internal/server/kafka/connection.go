@@ -236,6 +236,7 @@ func (c *connection) answerRequest(ctx context.Context, pending *exchange) error
 		return err
 	}
 	if response != nil {
+		c.auditResponse(response)
 		c.encodeResponse(pending.header, response)
 		c.returnBuffers()
 		if err := c.checkOutputRoom(pending.header.key); err != nil {

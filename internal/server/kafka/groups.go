@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/kafka/group"
 )
 
@@ -35,7 +36,7 @@ func newGroupAPI[Request kmsg.Request, Response kmsg.Response](
 	minVersion, maxVersion int16, handle func(*group.Service, context.Context, group.Client, Request) Response,
 ) api {
 	return newAPI(minVersion, maxVersion, func(s *Server, ctx context.Context, sender *call, request Request) Response {
-		return handle(s.groups, ctx, sender.describeGroupClient(), request)
+		return handle(s.groups, audit.WithOrigin(ctx, sender.describeOrigin()), sender.describeGroupClient(), request)
 	})
 }
 

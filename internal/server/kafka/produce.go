@@ -112,6 +112,7 @@ func (c *connection) startProduce(
 		}
 		failure := pending.fillResponse(sender.node, c.server.config.Cluster.Catalog())
 		if !needsResponse {
+			c.auditResponse(&pending.response)
 			return nil, failure // As in Kafka, a closed connection makes the client refresh its metadata.
 		}
 		return &pending.response, nil

@@ -94,6 +94,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	sender := call{session: c.session, socket: c.socket, node: c.server.config.Cluster.Node(), leaderSearch: &c.leaderSearch}
 	sender.mayBeKafkaJSBootstrap, c.mayBeKafkaJSBootstrap = c.mayBeKafkaJSBootstrap, false
 	if err := c.admitCall(&sender); err != nil {
+		c.recordRefusal(header.key, "", err)
 		return nil, err
 	}
 	if produceRequest, isProduce := request.(*kmsg.ProduceRequest); isProduce {
@@ -130,7 +131,8 @@ func matchesKafkaJS(header requestHeader) bool {
 
 func (c *connection) admitCall(sender *call) error {
 	if !sender.isAuthenticated {
-		return errors.New("the cluster requires a token: use SASL_SSL and PLAIN, with the token as the password")
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+			"the cluster requires a token: use SASL_SSL and PLAIN, with the token as the password")
 	}
 	if sender.node == nil {
 		return errNotMember

@@ -3,7 +3,6 @@ package security
 import (
 	"context"
 	"crypto/x509"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -69,17 +68,6 @@ func (g *Guard) GetCaller(ctx context.Context) Caller {
 	return caller
 }
 
-// DescribeCaller names the credential of the call whose handler was given ctx, for a log message.
-func (g *Guard) DescribeCaller(ctx context.Context) string {
-	if token := g.GetCaller(ctx).token; token != nil {
-		return "token:" + token.Name
-	}
-	if certificate := findNodeCertificate(ctx); certificate != nil {
-		return "certificate:" + certificate.Subject.CommonName
-	}
-	return "anonymous"
-}
-
 // AuthorizeCall checks a unary call, and returns the context for its handler.
 func (g *Guard) AuthorizeCall(ctx context.Context, fullMethodName string, request any) (context.Context, error) {
 	if g == nil || publicEndpoints[fullMethodName] {
@@ -119,7 +107,7 @@ func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorizatio
 }
 
 // InterceptStream is a grpc.StreamServerInterceptor. The stream checks each request against the method's
-// rule, and fails on the first message, in either direction, after its token is revoked. Only the results of
+// rule, and fails on the first message, in either direction, after its token is revoked or expires. Only the results of
 // earlier appends still pass.
 func (g *Guard) InterceptStream(
 	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
@@ -144,9 +132,9 @@ func (g *Guard) InterceptStream(
 		source: g.source, caller: caller, checkRequest: checkRequest,
 	})
 	// For an append stream, this error would mean that its unanswered appends were not stored.
-	isRevoked := errors.Is(context.Cause(stream.Context()), ErrUnknownToken)
-	if isRevoked && info.FullMethod != weirv1.LogService_AppendStream_FullMethodName {
-		return ErrUnknownToken
+	cause := context.Cause(stream.Context())
+	if IsEndedToken(cause) && info.FullMethod != weirv1.LogService_AppendStream_FullMethodName {
+		return cause
 	}
 	return err
 }
@@ -219,12 +207,8 @@ func findNodeCertificate(ctx context.Context) *x509.Certificate {
 
 // authenticateToken looks the secret up by its hash, so the time it takes reveals nothing about a secret.
 func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (Caller, error) {
-	if len(authorization) != 1 {
-		return Caller{}, errNoToken
-	}
-	scheme, secret, _ := strings.Cut(authorization[0], " ")
-	secret = strings.TrimSpace(secret)
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret := parseSecret(authorization)
+	if secret == "" {
 		return Caller{}, errNoToken
 	}
 	if g.source.Catalog().ClusterID == "" {
@@ -235,16 +219,28 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 	}
 	hash := catalog.HashSecret(secret)
 	if token := g.source.Catalog().TokenByHash(hash); token != nil {
-		return Caller{token: token}, nil
+		return admitToken(token)
 	}
 	isCurrent := g.synchronizer.synchronize(ctx)
 	if token := g.source.Catalog().TokenByHash(hash); token != nil {
-		return Caller{token: token}, nil
+		return admitToken(token)
 	}
 	if !isCurrent && !g.source.Catalog().IsTokenRefused(hash) {
 		return Caller{}, errNoCatalog
 	}
 	return Caller{}, ErrUnknownToken
+}
+
+// parseSecret returns the bearer token in the values of an Authorization header, or "".
+func parseSecret(authorization []string) string {
+	if len(authorization) != 1 {
+		return ""
+	}
+	scheme, secret, _ := strings.Cut(authorization[0], " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(secret)
 }
 
 // guardedStream checks each message. Package connlimit cancels a stream of a revoked token that has none.

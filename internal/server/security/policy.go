@@ -72,6 +72,7 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_GetStatus_FullMethodName:     requireMonitor,
 	weirv1.AdminService_GetNodeStatus_FullMethodName: requireMonitor,
 	weirv1.AdminService_ListNodes_FullMethodName:     requireMonitor,
+	weirv1.AdminService_GetUsage_FullMethodName:      requireMonitor,
 
 	weirv1.AdminService_GetBackupStatus_FullMethodName: requireMonitor,
 	weirv1.AdminService_VerifyBackup_FullMethodName:    requireAdmin,
@@ -92,6 +93,7 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_CreateToken_FullMethodName:      requireAdmin,
 	weirv1.AdminService_ListTokens_FullMethodName:       requireAdmin,
 	weirv1.AdminService_RevokeToken_FullMethodName:      requireAdmin,
+	weirv1.AdminService_ListAuditEvents_FullMethodName:  requireAdmin,
 
 	grpc_health_v1.Health_List_FullMethodName:                                    allowAnyToken,
 	grpc_health_v1.Health_Watch_FullMethodName:                                   allowAnyToken,
@@ -113,6 +115,8 @@ var readOnlyAdminMethods = map[string]bool{
 
 	weirv1.AdminService_GetBackupStatus_FullMethodName: true,
 	weirv1.AdminService_VerifyBackup_FullMethodName:    true,
+	weirv1.AdminService_ListAuditEvents_FullMethodName: true,
+	weirv1.AdminService_GetUsage_FullMethodName:        true,
 }
 
 var adminMethodPrefix = "/" + weirv1.AdminService_ServiceDesc.ServiceName + "/"

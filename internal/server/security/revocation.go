@@ -2,12 +2,17 @@ package security
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
-// CheckRevocation returns ErrUnknownToken if state lacks the token of the call whose handler was given ctx. A handler
+// ErrExpiredToken is the refusal of a token after its catalog.Token.ExpiryUnixMs.
+var ErrExpiredToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token has expired")
+
+// CheckRevocation is Caller.CheckRevocation for the call whose handler was given ctx. A handler
 // calls it after every wait, before it acts.
 func CheckRevocation(ctx context.Context, state *catalog.State) error {
 	caller, _ := ctx.Value(callerKey{}).(Caller)
@@ -22,12 +27,37 @@ func GetTokenHash(ctx context.Context) string {
 	return ""
 }
 
-// CheckRevocation returns ErrUnknownToken if state lacks the caller's token. The grants of a secret never change.
+// CheckRevocation returns ErrUnknownToken if state lacks the caller's token, and ErrExpiredToken if that has expired by
+// this node's clock. The grants and the expiry of a secret never change.
 func (c Caller) CheckRevocation(state *catalog.State) error {
-	if c.token != nil && state.TokenByHash(c.token.Hash) == nil {
+	switch {
+	case c.token == nil:
+		return nil
+	case state.TokenByHash(c.token.Hash) == nil:
 		return ErrUnknownToken
+	default:
+		return checkExpiry(c.token)
+	}
+}
+
+// checkExpiry reads the clock only for a token that expires, because every append calls it.
+func checkExpiry(token *catalog.Token) error {
+	if token.ExpiryUnixMs != 0 && token.IsExpired(time.Now()) {
+		return ErrExpiredToken
 	}
 	return nil
+}
+
+func admitToken(token *catalog.Token) (Caller, error) {
+	if err := checkExpiry(token); err != nil {
+		return Caller{}, err
+	}
+	return Caller{token: token}, nil
+}
+
+// IsEndedToken reports whether err is a result of CheckRevocation.
+func IsEndedToken(err error) bool {
+	return errors.Is(err, ErrUnknownToken) || errors.Is(err, ErrExpiredToken)
 }
 
 // CheckResponse is CheckRevocation before a stream sends response. The results of earlier appends always pass.

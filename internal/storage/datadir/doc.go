@@ -9,6 +9,7 @@
 //	catalog.previous  the former catalog, from which a node finds its peers if catalog is damaged
 //	catalog.upgrade   the last catalog before the cluster version rose, for removed nodes with an older program
 //	node-DISKID/      the WAL and the logs
+//	audit/            the files of package audit
 //
 // It also decides whether the WAL may have been put back from a copy. A restore can reproduce a file's content, inode
 // number and modification time, but neither its change time nor its birth time:

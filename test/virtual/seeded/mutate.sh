@@ -57,7 +57,7 @@ check_mutation 'late append is proposed' server/log_service.go \
 check_mutation 'restarted node trusts its old tokens' server/security/revocation.go \
 	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
 check_mutation 'token is checked only on arrival' server/security/revocation.go \
-	'if c.token != nil &&' 'if false &&' revoke-token
+	'case c.token == nil:' 'case true:' revoke-token
 check_mutation 'leader stays on a hung disk' core/replica/leadership.go 'isEligible = r.canReplaceDegraded' 'return' lasting-fault
 check_mutation 'status ignores full disks' server/admin/diagnosis.go \
 	'host.GetDiskFreeBytes() >= health.ReservedDiskBytes &&' 'health.ReservedDiskBytes > 0 &&' 'fill-disks|check-progress'

@@ -5,20 +5,23 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"path"
+	"slices"
 	"time"
 
-	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/server/audit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 // maxLoggedRequestBytes shortens a request that names thousands of logs.
 const maxLoggedRequestBytes = 4096
 
-// logAdministrativeChange logs an authorized call that may have changed the cluster, whatever the log level. It omits
-// the response, which may hold a secret.
+// logAdministrativeChange records an authorized call that may have changed the cluster, in the audit log and, whatever the
+// log level, on stderr. It omits the response, which may hold a secret.
 func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName string, request any, callErr error) {
 	if !security.IsAdministrativeChange(fullMethodName) {
 		return
@@ -31,16 +34,35 @@ func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName str
 		encoded = fmt.Appendf(encoded[:maxLoggedRequestBytes], "... (%d bytes)", len(encoded))
 	}
 	entry := slog.NewRecord(time.Now(), slog.LevelInfo, "administrative change", 0)
-	entry.Add("method", fullMethodName, "caller", s.guard.DescribeCaller(ctx))
-	if remote, isKnown := peer.FromContext(ctx); isKnown {
-		entry.Add("remote_address", remote.Addr.String())
-	}
+	origin := s.logs.describeOrigin(ctx)
+	entry.Add("method", fullMethodName, "caller", origin.Caller, "remote_address", origin.Address)
 	entry.Add("request", string(encoded), "result", status.Code(callErr).String())
 	if callErr != nil {
 		entry.Add("error", status.Convert(callErr).Message())
 	}
 	_ = s.config.Logger.Handler().Handle(ctx, entry) // There is nowhere else to report a failure to log.
+
+	kind := audit.KindChange
+	if code := status.Code(callErr); isDestructive(fullMethodName, request) && code != codes.NotFound && code != codes.InvalidArgument {
+		kind = audit.KindDestructive
+	}
+	if !audit.IsRefusal(callErr) { // auditRegistrar records that.
+		s.config.Audit.Record(kind, audit.Event{Origin: origin, Operation: fullMethodName, Detail: string(encoded)}, callErr)
+	}
 }
+
+// isDestructive reports whether a call can remove records, their protection or redundancy, a node or a token.
+func isDestructive(fullMethodName string, request any) bool {
+	switch request := request.(type) {
+	case *weirv1.UpdateLogRequest:
+		return request.Confirm || request.IdempotencyWindowMs != nil || (request.Protected != nil && !*request.Protected)
+	case *weirv1.RecoverLogRequest:
+		return request.Confirm
+	}
+	return slices.Contains(destructiveMethods, path.Base(fullMethodName))
+}
+
+var destructiveMethods = []string{"DeleteLog", "TrimLog", "DeleteArchive", "DecommissionNode", "RevokeToken"}
 
 // shortenNames omits the names beyond maxEncodedNameBytes, because JSON can take six times their size.
 func shortenNames(request *weirv1.CreateLogsRequest) *weirv1.CreateLogsRequest {

@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	// rotationBytes is the size from which a file replaces its predecessor at the next write.
+	rotationBytes  = 2 << 20
+	previousSuffix = ".previous"
+)
+
+// eventFiles are the current and the previous file of one Kind, with one JSON object per line. They are not safe for
+// concurrent use.
+type eventFiles struct {
+	fileSystem vfs.FS
+	path       string
+	// isEntryDurable means that the directory has been synced since the current file was created.
+	isEntryDurable bool
+}
+
+// appendEvents makes events durable, or fails and leaves none of them unless the disk refuses that too.
+func (f *eventFiles) appendEvents(events []*weirv1.AuditEvent) error {
+	// The first newline ends a line that a crash has torn.
+	lines := bytes.NewBufferString("\n")
+	encoder := json.NewEncoder(lines)
+	encoder.SetEscapeHTML(false)
+	for _, event := range events {
+		if err := encoder.Encode(event); err != nil {
+			return err
+		}
+	}
+	if info, err := f.fileSystem.Stat(f.path); err != nil || info.Size >= rotationBytes {
+		f.isEntryDurable = false
+		if err == nil {
+			if err := f.fileSystem.Rename(f.path, f.path+previousSuffix); err != nil {
+				return err
+			}
+		}
+	}
+	if !f.isEntryDurable {
+		if err := vfs.CreateDirectory(f.fileSystem, filepath.Dir(f.path)); err != nil {
+			return err
+		}
+	}
+	file, err := f.fileSystem.Open(f.path, vfs.Create)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // Sync has reported every write error.
+	if !f.isEntryDurable {
+		if err := f.fileSystem.SyncDirectory(filepath.Dir(f.path)); err != nil {
+			return err
+		}
+		f.isEntryDurable = true
+	}
+	return appendDurably(file, lines.Bytes())
+}
+
+// appendDurably omits the first byte of lines, a newline, unless file ends in a torn line.
+func appendDurably(file vfs.File, lines []byte) error {
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return err
+	}
+	lastByte := []byte{0}
+	if _, err := file.ReadAt(lastByte, max(sizeBytes-1, 0)); sizeBytes == 0 || (err == nil && lastByte[0] == '\n') {
+		lines = lines[1:]
+	}
+	_, err = file.WriteAt(lines, sizeBytes)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, file.Truncate(sizeBytes))
+	}
+	return nil
+}
+
+// readLines returns the contents of both files, the previous one first, and whatever it could read beside an error.
+func (f *eventFiles) readLines() (lines []byte, failure error) {
+	for _, path := range []string{f.path + previousSuffix, f.path} {
+		content, err := vfs.ReadFile(f.fileSystem, path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failure = err
+		}
+		lines = append(append(lines, content...), '\n')
+	}
+	return lines, failure
+}
+
+func decodeLines(lines []byte) (events []*weirv1.AuditEvent, damagedCount int) {
+	for line := range bytes.Lines(lines) {
+		event := &weirv1.AuditEvent{}
+		if json.Unmarshal(line, event) == nil {
+			events = append(events, event)
+		} else if len(line) > 1 {
+			damagedCount++
+		}
+	}
+	return events, damagedCount
+}
