@@ -47,6 +47,13 @@ func convertMessage(message protoreflect.Message) map[string]any {
 }
 
 func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	if field.IsMap() {
+		entries := map[string]any{}
+		for key, entry := range value.Map().Range {
+			entries[key.String()] = convertValue(field.MapValue(), entry)
+		}
+		return entries
+	}
 	if field.Kind() == protoreflect.MessageKind {
 		return convertMessage(value.Message())
 	}
