@@ -14,6 +14,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [One fetcher for missing ranges, damage and reads of what is not local](fetcher.md)
 - [Tails and missing ranges in the store](missing-ranges.md)
 - [Holders, loans and the return of a node](loans.md)
+- [A standby: the history of a voter on a busy disk](standby.md)
 - [Idempotency keys in files](key-files.md)
 - [Restored, absent and damaged data directories](restored-directories.md)
 - [Fencing former owners: deletion and forced recovery](fencing.md)

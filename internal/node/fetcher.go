@@ -59,10 +59,7 @@ func registerFetcherMetrics(factory promauto.Factory, n *Node) {
 		Name: "weir_missing_history_bytes", Help: "Size of the old records that the node's replicas lack.",
 	}, func() (sizeBytes float64) {
 		for log := range n.IterateLogs {
-			if n.engine.LacksHistory(log) {
-				applied, _ := n.engine.Status(log) // A log that has been deleted since lacks nothing.
-				sizeBytes += float64(applied.MissingBytes)
-			}
+			sizeBytes += float64(n.engine.CountMissingBytes(log))
 		}
 		return sizeBytes
 	})

@@ -60,6 +60,9 @@ func newMetrics(n *Node) *metrics {
 		Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers, and by the fetches of the history that they skipped.",
 	},
 		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes + n.fetcher.Stats().FilledBytes) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_applied_bytes_total", Help: "Size of the records that replicas have stored from entries, and not from transfers.",
+	}, func() float64 { return float64(n.engine.GetAppliedBytes()) })
 	registerFetcherMetrics(factory, n)
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "weir_peer_dropped_frames_total",

@@ -71,6 +71,7 @@ type Node struct {
 	fetcher        *fetcher.Fetcher
 	snapshots      *snapshot.Manager
 	metrics        *metrics
+	fills          fillTracker
 	// recoveryWriteRate sums the write rates of the recovering logs between two calls of reportRecoveryProgress.
 	recoveryWriteRate atomic.Int64
 
@@ -205,7 +206,8 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		BufferBytes:    memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
 		OnFailure:      n.reportFailure,
 		OnDamage:       n.reportDamage,
-		OnMissingRange: func(log ids.LogID) { n.fetcher.RequestFill(log) },
+		OnMissingRange: n.trackMissingRange,
+		IsDiskBusy:     n.fills.isDiskBusy,
 		Logger:         n.config.Logger,
 	})
 	if err != nil {
@@ -268,6 +270,7 @@ func (n *Node) start() {
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
+	n.background.Go(func() { n.repeat(fillInterval, n.reportFillProgress) })
 	n.background.Go(func() { n.fetcher.FillMissingRanges(n.ctx) })
 	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.convertStores)

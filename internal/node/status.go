@@ -25,11 +25,11 @@ type ReplicaStatus struct {
 	StreamEndByte uint64
 	// HasDamage means that retained records are corrupt, and that their repair has failed.
 	HasDamage bool
-	// Recovery is nil unless a snapshot transfer is running.
+	// Recovery is nil unless a snapshot transfer is running, or the replica fetches its history.
 	Recovery *RecoveryStatus
 }
 
-// RecoveryStatus describes a snapshot transfer.
+// RecoveryStatus describes a snapshot transfer, or the fetch of missing history, which has no Source or PositionByte.
 type RecoveryStatus struct {
 	Source                        ids.NodeID
 	ReceivedBytes, RemainingBytes uint64
@@ -54,11 +54,13 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		status.Recovery = n.findRecovery(status.Log)
 		if applied, err := n.engine.Status(status.Log); err == nil {
 			status.StoredBytes = applied.StoredBytes
-			status.MissingHistoryBytes = applied.MissingBytes
+			status.MissingHistoryBytes = n.engine.CountMissingBytes(status.Log)
 			status.StreamEndByte = applied.EndByte
 			status.HasDamage = applied.HasDamage
 			if status.Recovery != nil {
 				status.StoredBytes += applied.UnappliedBytes
+			} else if status.MissingHistoryBytes > 0 && !status.DefersHistory {
+				status.Recovery = n.fills.describeFill(status)
 			}
 		}
 	}

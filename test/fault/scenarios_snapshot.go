@@ -16,7 +16,11 @@ func init() {
 		runSnapshotStarvesLeader)
 }
 
-const metricFetchSentBytes = "weir_fetch_sent_bytes_total"
+const (
+	metricFetchSentBytes = "weir_fetch_sent_bytes_total"
+	metricAppliedBytes   = "weir_applied_bytes_total"
+	metricMissingBytes   = "weir_missing_history_bytes"
+)
 
 // catchUp is a log whose follower C has been stopped since the log was empty.
 type catchUp struct {
@@ -27,8 +31,6 @@ type catchUp struct {
 	loadBytes int
 	// initialBytes is S, the size of the log when C starts.
 	initialBytes uint64
-	// neededBytes is the length of the stream when C has its tail, and missedBytes its growth while C was interrupted.
-	neededBytes, missedBytes int64
 }
 
 // fillLog appends at least sizeBytes to log, faster than the main load would.
@@ -59,48 +61,42 @@ func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 	return time.Duration(float64(u.initialBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
 }
 
+// hasSpare returns that field of `weir log describe`.
+func (u *catchUp) hasSpare(r *Run) bool {
+	description, err := Call(r, r.GetAdminService(u.a).DescribeLog, &weirv1.DescribeLogRequest{Name: u.log.Name})
+	r.CheckError(err, "describe the log")
+	return description.HasSpare
+}
+
 // waitForTail waits until C is a spare again.
 func (u *catchUp) waitForTail(r *Run) {
 	startTime := r.Now()
 	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" has a tail", func() error {
-		replica := r.FetchReplica(u.c, u.log)
-		if replica.GetState() != "replicating" || replica.GetAppliedBytes() < u.initialBytes {
+		if replica := r.FetchReplica(u.c, u.log); replica.GetAppliedBytes() < u.initialBytes || !u.hasSpare(r) {
 			return fmt.Errorf("replica=%v", replica)
 		}
-		u.neededBytes = int64(replica.StreamEndByte)
 		return nil
 	})
 	r.Target(r.Now()-startTime <= resumeLimit, "the log has a spare within 5 s", "%.1f s", (r.Now() - startTime).Seconds())
 }
 
-// interruptReceiver runs interrupt, during which C may miss entries and then need their records from a transfer too.
-func (u *catchUp) interruptReceiver(r *Run, interrupt func()) {
-	// A transfer after a restart begins at the checkpoint.
-	before := r.FetchReplica(u.c, u.log)
-	startByte := before.GetStreamEndByte() - before.GetBacklogBytes()
-	interrupt()
-	endByte := r.FetchReplica(u.a, u.log).GetStreamEndByte()
-	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" replicates again", func() error {
-		replica := r.FetchReplica(u.c, u.log)
-		if replica.GetState() != "replicating" || replica.GetStreamEndByte() < endByte {
+// waitForHistory waits until C lacks no record, and compares the bytes that it received with those that it did not get as
+// entries. It has applied up to reappliedBytes twice. Indexes are rebuilt by the receiver, so they add to neither.
+func (u *catchUp) waitForHistory(r *Run, reappliedBytes int64) (completionTime time.Duration) {
+	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" has the history", func() error {
+		if replica := r.FetchReplica(u.c, u.log); replica.GetState() != "replicating" || replica.GetLacksHistory() {
 			return fmt.Errorf("replica=%v", replica)
 		}
-		u.missedBytes += int64(replica.StreamEndByte - startByte)
 		return nil
 	})
-}
-
-// waitForHistory waits until C lacks no record, and compares the bytes that it received with those that it could not get as
-// entries. Indexes are rebuilt by the receiver, so they add to neither.
-func (u *catchUp) waitForHistory(r *Run) {
-	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
-	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
-	// C pauses at its start and after its restart. Each further pause on its saturated disk skips up to a backlog limit.
-	u.missedBytes += max(r.FetchCounter(MetricPauses, u.c)-2, 0) * r.getBacklogLimit()
+	completionTime = r.Now()
+	receivedBytes, appliedBytes := r.FetchCounter(MetricSnapshotBytes, u.c), r.FetchCounter(metricAppliedBytes, u.c)
+	neededBytes := int64(r.FetchReplica(u.c, u.log).GetStreamEndByte()) - appliedBytes + reappliedBytes
+	excessPercent := 100 * float64(receivedBytes-neededBytes) / float64(neededBytes)
 	// A large deficit would mean that the counter misses bytes.
-	r.Require(receivedBytes >= int64(u.initialBytes)*9/10 && receivedBytes <= (u.neededBytes+u.missedBytes)*102/100,
-		"bytes received exceed bytes needed by <= 2% (I7)", "%s received, %s needed, and %s missed in interruptions",
-		formatMiB(receivedBytes), formatMiB(u.neededBytes), formatMiB(u.missedBytes))
+	r.Require(excessPercent >= -10 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
+		"%+.2f%%: %s received, %s needed, %s applied", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes), formatMiB(appliedBytes))
+	return completionTime
 }
 
 // fetchLagBytes returns the lag of C and its missing history, as `weir log describe` reports them.
@@ -111,9 +107,16 @@ func (u *catchUp) fetchLagBytes(r *Run) int64 {
 	return int64(description.Replicas[index].LagBytes + description.Replicas[index].MissingHistoryBytes)
 }
 
-// getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size. A receiver that votes writes each new
-// record twice, and at the small size the padding of its WAL takes most of the rest, so that size adds the load once more.
-func getDiskLimit(r *Run) int { return r.getMainRate() * Select(r, 3500, 2500) }
+// checkLagFalls compares what C lacks with S, in the API and in the metrics of the leader and of C.
+func (u *catchUp) checkLagFalls(r *Run) {
+	describedLag := u.fetchLagBytes(r)
+	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b)) + r.fetchGauge(metricMissingBytes, u.c)
+	r.Target(max(describedLag, metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer",
+		"%s in the API and %s in the metrics, from %s", formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
+}
+
+// getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size.
+func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
 
 // changeLeader transfers the leadership between A and B.
 func (u *catchUp) changeLeader(r *Run) {
@@ -134,40 +137,38 @@ func runInterruptedCatchUp(r *Run) {
 	u.waitForTail(r)
 
 	sleepUntil(30)
-	describedLag := u.fetchLagBytes(r)
-	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
-	// The missing history falls by whole segments.
-	r.ExpectAtFullSize(max(describedLag,
-		metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
-		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
-	u.interruptReceiver(r, func() {
-		r.Kill(u.c)
-		r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
-	})
+	r.Target(u.hasSpare(r), "the log still has a spare", "%s is %s", u.c.Name, r.FetchReplica(u.c, u.log).GetState())
+	// A restart applies the backlog again.
+	reappliedBytes := int64(r.FetchReplica(u.c, u.log).GetBacklogBytes())
+	r.Kill(u.c)
+	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
 
 	sleepUntil(50)
 	source := u.a
 	if r.FetchCounter(metricFetchSentBytes, u.b) > r.FetchCounter(metricFetchSentBytes, u.a) {
 		source = u.b
 	}
-	u.interruptReceiver(r, func() {
-		r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, source)
-		sleepUntil(65)
-		r.ClearFaults(source)
-	})
+	r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, source)
+	sleepUntil(65)
+	r.ClearFaults(source)
 
 	sleepUntil(70)
 	u.changeLeader(r)
+	// C has followed the log during the partition, and the small size is too short for a standby to make up for that.
+	r.WaitUntil(r.getRecoveryTimeout(), "the lag is below 3/4 of S", func() error {
+		if lagBytes := u.fetchLagBytes(r); lagBytes > int64(u.initialBytes)*3/4 {
+			return fmt.Errorf("lagBytes=%d", lagBytes)
+		}
+		return nil
+	})
+	u.checkLagFalls(r)
 
-	u.waitForHistory(r)
-	elapsed := r.Now() - startTime
+	elapsed := u.waitForHistory(r, reappliedBytes) - startTime
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()
-	// A replica that votes writes each new record to its WAL and to its store.
-	votingTime := float64(u.initialBytes) / float64(diskBytes-2*u.loadBytes)
-	r.ExpectAtFullSize(elapsed.Seconds() <= 1.3*votingTime, "the history converges within 1.3 x S/(R - 2 W)", "%.1f s = %.2f x %.1f s",
-		elapsed.Seconds(), elapsed.Seconds()/votingTime, votingTime)
+	r.ExpectAtFullSize(elapsed <= idealTime*13/10, "the history converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s",
+		elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
 	r.Note("pauses after it converged", "%d", pauseCount())
 	r.ExpectNoMiss(u.load, Window{})
 	r.ExpectLatency(Summarize(Window{From: startTime}, u.load), 20*time.Millisecond, "during the catch-up")
@@ -177,11 +178,19 @@ func runInterruptedCatchUp(r *Run) {
 func runDivergingCatchUp(r *Run, isThrottled bool) {
 	u := prepareCatchUp(r, Select(r, 10*time.Second, 50*time.Second), fmt.Sprint("--throttle-writers=", isThrottled))
 	u.startReceiver(r, u.loadBytes*3/4)
+	r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
 	if isThrottled {
-		r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
 		r.Sleep(Select(r, 4*time.Second, 10*time.Second))
 	} else {
-		r.RequireProblem(func(cause, _ string) bool { return cause == "missing-history" }, "weir status reports the missing history")
+		r.WaitUntil(CallTimeout, "weir status reports that the transfer is not gaining", func() error {
+			status, err := Call(r, r.Client.Admin().GetStatus, &weirv1.GetStatusRequest{})
+			if err == nil && !slices.ContainsFunc(status.Recoveries, func(recovery *weirv1.Recovery) bool {
+				return recovery.RemainingSeconds < 0 && recovery.BytesPerSecond > 0 && recovery.ReceivedBytes > 0
+			}) {
+				return fmt.Errorf("recoveries=%v", status.Recoveries)
+			}
+			return err
+		})
 	}
 	window := Window{From: r.Now()}
 	initialLag := u.fetchLagBytes(r)

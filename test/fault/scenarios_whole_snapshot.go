@@ -16,9 +16,6 @@ func init() {
 // wholeSnapshotArgument keeps a paused voter from taking a tail. It limits no writer while the transfer gains on them.
 const wholeSnapshotArgument = "--throttle-writers"
 
-// getWholeSnapshotDiskLimit returns the transfer rate R: 100 MB/s at full size.
-func getWholeSnapshotDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
-
 // waitUntilReplicating waits until C has installed its snapshots, and compares the bytes that it received with the
 // length of its stream at that moment. Indexes are rebuilt by the receiver, so they add to neither.
 func (u *catchUp) waitUntilReplicating(r *Run) {
@@ -51,17 +48,13 @@ func (u *catchUp) waitUntilReplicating(r *Run) {
 
 func runInterruptedSnapshot(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second), wholeSnapshotArgument)
-	diskBytes := getWholeSnapshotDiskLimit(r)
+	diskBytes := getDiskLimit(r)
 	startTime := r.Now()
 	idealTime := u.startReceiver(r, diskBytes)
 	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
 
 	sleepUntil(30)
-	describedLag := u.fetchLagBytes(r)
-	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
-	r.Target(max(describedLag,
-		metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
-		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
+	u.checkLagFalls(r)
 	r.Kill(u.c)
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
 
@@ -92,7 +85,7 @@ func runInterruptedSnapshot(r *Run) {
 
 func runSnapshotOutlastsLog(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute), wholeSnapshotArgument)
-	u.startReceiver(r, getWholeSnapshotDiskLimit(r))
+	u.startReceiver(r, getDiskLimit(r))
 	u.waitUntilReplicating(r)
 	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
 	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-u.initialBytes) / float64(r.getBacklogLimit())

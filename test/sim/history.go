@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -79,6 +80,7 @@ func (h *host) scheduleFetch() {
 		delay = h.drawDuration(choose(h.simulation, pullRetryInterval, maxFaultDuration))
 	}
 	h.store.isFetching = true
+	h.scheduleInput(h.drawDuration(delay), h.reportFillProgress)
 	h.scheduleStoreWork(delay, func() {
 		h.store.isFetching = false
 		if !h.hasFaults || h.drawBoolean(h.fetchProbability) {
@@ -86,6 +88,14 @@ func (h *host) scheduleFetch() {
 		}
 		h.scheduleFetch()
 	})
+}
+
+// reportFillProgress describes a disk that has no bandwidth left for the fetch, which begins a standby.
+func (h *host) reportFillProgress() {
+	h.replica.OnFillProgress(replica.FillProgress{IsDiskBusy: true, TransferRate: slowTransferBytesPerSecond, MissingBytes: 1})
+	if h.replica.Status().State == replica.StateStandby {
+		h.counters["standby"]++
+	}
 }
 
 func (h *host) fetchHistory() {

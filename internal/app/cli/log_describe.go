@@ -84,7 +84,11 @@ func formatRecovery(recovery *weirv1.Recovery) string {
 	if recovery.RemainingSeconds >= 0 {
 		estimate = fmt.Sprintf("about %.0f s left", recovery.RemainingSeconds)
 	}
-	return fmt.Sprintf("%s to copy from %s at %s/s, %s", formatBytes(recovery.RemainingBytes), formatOptional(recovery.SourceNode),
+	source := ""
+	if recovery.SourceNode != "" {
+		source = " from " + recovery.SourceNode
+	}
+	return fmt.Sprintf("%s to copy%s at %s/s, %s", formatBytes(recovery.RemainingBytes), source,
 		formatBytes(uint64(recovery.BytesPerSecond)), estimate)
 }
 

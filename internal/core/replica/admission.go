@@ -105,7 +105,7 @@ func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.
 	if cause == CauseKeySearch {
 		return request.arrivalTime + timeout/2
 	}
-	if cause == CauseHandover {
+	if cause == CauseHandover || (cause == CauseQuorumCredit && request.arrivalTime < r.leadership.standbyEndTime) {
 		return request.arrivalTime + min(maxHandoverWait+r.computeHandoverDelay(), timeout/2)
 	}
 	wait := min(r.limits.MaxAdmissionWait, timeout/4)

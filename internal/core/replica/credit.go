@@ -61,6 +61,9 @@ func (r *Replica) isShortOfCredit(credit raft.LogSize) bool {
 
 func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
 	r.updateBacklog()
+	if r.awaitsHistory() {
+		return raft.LogSize{}
+	}
 	reserve := credit.NoReserve
 	// The reserve is for the entries before the leader's no-op. If the acknowledgement of the no-op still
 	// advertised it, the leader would admit appends that this replica then refuses.
@@ -104,6 +107,9 @@ func (r *Replica) getPriority() credit.Priority {
 // stepAppend passes a raft.MessageAppend to the core.
 func (r *Replica) stepAppend(message *raft.Message) {
 	r.credit.isNeeded = message.Flags.Has(raft.FlagUrgent) || message.Flags.Has(raft.FlagUseReserve)
+	if r.standby != nil {
+		r.standby.isUrgent = message.Flags.Has(raft.FlagUrgent)
+	}
 	r.credit.isReceiving = true
 	r.core.Step(r.host.Now(), message)
 	r.credit.isReceiving = false

@@ -45,6 +45,8 @@ type leadershipState struct {
 	isBacklogged     bool
 	backlogTime      time.Duration
 	nextTransferTime time.Duration
+	// standbyEndTime is when a follower that was on standby must have returned, if it is needed.
+	standbyEndTime time.Duration
 	// imports belongs to the current term.
 	imports map[ids.ReplicaID]importHistory
 }
@@ -134,6 +136,7 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		r.updateThrottle(now)
 		r.observeSlowDisks()
 		r.countImports()
+		r.observeStandbys(now)
 		if !l.isBacklogged {
 			l.backlogTime = now
 		}

@@ -16,6 +16,8 @@ type recoveryState struct {
 	leader  ids.ReplicaID
 	// imported replaces request while the replica keeps replicating; see planImport. At most one of them is set.
 	imported raft.SnapshotRequest
+	// isOnStandby and isPostponed are the results of Replica.isOnStandby and awaitsHistory that the host has acted on.
+	isOnStandby, isPostponed bool
 	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
 	isPaused bool
 	// rateHint is the health hint that carries the rate of a long transfer, or zero. It lasts as long as isPaused:
@@ -52,15 +54,19 @@ func (r *Replica) updateRecovery() {
 		imported = r.planImport()
 	}
 	transfer := cmp.Or(request, imported)
-	isUnchanged := request == state.request && imported == state.imported
+	isUnchanged := request == state.request && imported == state.imported &&
+		(transfer.TargetIndex == 0 || (r.isOnStandby() == state.isOnStandby && r.awaitsHistory() == state.isPostponed))
 	if state.isInstalling || (isUnchanged && (leader == state.leader || transfer.TargetIndex == 0)) {
 		return
 	}
 	state.request = request
 	state.imported = imported
 	state.leader = leader
+	state.isOnStandby, state.isPostponed = r.isOnStandby(), r.awaitsHistory()
 	if transfer.TargetIndex == 0 {
 		state.importedByte = 0
+	}
+	if transfer.TargetIndex == 0 || state.isPostponed {
 		r.host.CancelRecovery()
 		return
 	}
@@ -71,7 +77,7 @@ func (r *Replica) updateRecovery() {
 	}
 	r.host.StartRecovery(SnapshotRequest{
 		TargetIndex: transfer.TargetIndex, Leader: leader, Sources: sources, Urgent: transfer.Urgent,
-		AllowsTail: request.TargetIndex > 0 && r.allowsTail(),
+		AllowsTail: request.TargetIndex > 0 && r.allowsTail() && !state.isOnStandby,
 	})
 }
 

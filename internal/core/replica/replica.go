@@ -91,6 +91,8 @@ type Replica struct {
 
 	// hasMissingRange lasts from the installation of a tail until OnHistoryComplete.
 	hasMissingRange bool
+	// standby is nil unless the replica is fetching a missing range, or catches up after a standby for one.
+	standby *standbyState
 
 	suspectedNodes []ids.NodeID
 	// followerBuffer backs getFollowers.
@@ -161,6 +163,7 @@ func (r *Replica) Close() {
 func (r *Replica) Flush() {
 	now := r.host.Now()
 	r.deadline = NoDeadline
+	r.updateStandby(now)
 	r.checkCredit(now)
 	if !r.state.RestoreKeys() {
 		r.scheduleTick(now)

@@ -32,6 +32,8 @@ const (
 	StatePaused FlowState = "paused"
 	// StateRecovering means that the replica receives a snapshot, or replays its WAL after a restart.
 	StateRecovering FlowState = "recovering"
+	// StateStandby means that the replica takes no entries while it fetches its history, but is a spare; see standby.go.
+	StateStandby FlowState = "standby"
 )
 
 // Status is a copy of a replica's state.
@@ -82,6 +84,8 @@ type Status struct {
 
 	// LacksHistory means that the replica votes without some old records. DefersHistory means that it is not to fetch them now.
 	LacksHistory, DefersHistory bool
+	// PostponedBytes estimates the records that the replica has missed while it fetches its history without following.
+	PostponedBytes uint64
 
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
@@ -141,9 +145,10 @@ type FollowerStatus struct {
 	FsyncDelay                time.Duration
 }
 
-// CanAcknowledge reports whether the follower receives entries, and its disk takes them within timeout.
+// CanAcknowledge reports whether the follower receives entries or would as soon as its log needed that, and its disk takes
+// them within timeout.
 func (f *FollowerStatus) CanAcknowledge(timeout time.Duration) bool {
-	return !f.Suspected && f.State == StateReplicating && !f.IsDiskFull && f.FsyncDelay < timeout
+	return !f.Suspected && (f.State == StateReplicating || f.State == StateStandby) && !f.IsDiskFull && f.FsyncDelay < timeout
 }
 
 // EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
@@ -182,8 +187,14 @@ func (r *Replica) Status() Status {
 	}
 	// A replica that is replaying would acknowledge nothing as a leader, so the next node must not stop yet.
 	isReplaying := r.sequencedIndex < min(r.replayIndex, commitIndex) || r.state.IsRestoringKeys()
-	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling || isReplaying {
+	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling || isReplaying || r.awaitsHistory() {
 		status.State = StateRecovering
+	}
+	if leaderIndex := r.core.LeaderCommitIndex(); r.awaitsHistory() && leaderIndex > r.sequencedIndex {
+		status.PostponedBytes = uint64(float64(leaderIndex-r.sequencedIndex) * r.standby.entryBytes)
+	}
+	if r.isSpareStandby() && status.State == StateRecovering && !isReplaying {
+		status.State = StateStandby
 	}
 	switch r.core.Role() {
 	case raft.RolePreCandidate, raft.RoleCandidate:
@@ -219,8 +230,12 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 			lagBytes += (compactedIndex - appliedIndex) * (status.CommittedBytes / r.sequencedIndex)
 		}
 		report := r.host.GetHealth(follower.ID.Node())
+		state := flowStates[follower.State]
+		if follower.Health == hintStandby && state != StateReplicating {
+			state = StateStandby
+		}
 		status.Followers = append(status.Followers, FollowerStatus{
-			ID: follower.ID, State: flowStates[follower.State],
+			ID: follower.ID, State: state,
 			Suspected: !follower.Reachable, MatchIndex: follower.Match, HasHistory: follower.HasHistory,
 			LagBytes: lagBytes, ImportedByte: follower.ImportedByte,
 			PauseCount:    follower.PauseCount + r.leadership.imports[follower.ID].count,

@@ -21,6 +21,9 @@ const (
 	rateHintCount = math.MaxUint8 + 1 - hintFirstRate
 	lowHintCount  = 10 * hintStepsPerDoubling
 
+	// hintStandby replaces the highest rate, of 200 GB/s. It means Replica.isSpareStandby, which needs cluster version 4.
+	hintStandby = hintFirstRate + rateHintCount - lowHintCount - 1
+
 	// minThrottledBytesPerSecond is the rate below which a node's transfers count as stopped.
 	minThrottledBytesPerSecond = 64 << 10
 	// maxWriteSampleInterval is the gap between two reports of progress beyond which they belong to different recoveries.
@@ -37,6 +40,10 @@ const (
 
 func (r *Replica) getHealthHint() uint8 {
 	switch {
+	case r.isSpareStandby():
+		return hintStandby
+	case r.isOnStandby():
+		return hintSlow
 	// No entry ends the pause of a log that has become idle.
 	case r.recovery.rateHint != 0 && r.host.Now()-r.recovery.writes.time <= maxWriteSampleInterval:
 		return r.recovery.rateHint
@@ -48,7 +55,7 @@ func (r *Replica) getHealthHint() uint8 {
 
 func encodeRateHint(bytesPerSecond float64) uint8 {
 	steps := math.Round(math.Log2(bytesPerSecond/baseHintBytesPerSecond) * hintStepsPerDoubling)
-	steps = min(max(steps, -lowHintCount), rateHintCount-lowHintCount-1)
+	steps = min(max(steps, -lowHintCount), hintStandby-hintFirstRate-1)
 	return uint8(hintFirstRate + (int(steps)+rateHintCount)%rateHintCount)
 }
 
@@ -137,7 +144,8 @@ func (r *Replica) updateThrottle(now time.Duration) {
 	}
 	rate := 0.0
 	for _, follower := range r.getFollowers() {
-		if follower.Reachable && follower.State != raft.FollowerReplicating && follower.Health >= hintFirstRate {
+		if follower.Reachable && follower.State != raft.FollowerReplicating && follower.Health >= hintFirstRate &&
+			follower.Health != hintStandby {
 			limit := throttleShare * decodeRateHint(follower.Health)
 			if rate == 0 || limit < rate {
 				rate = limit

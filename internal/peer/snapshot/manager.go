@@ -26,7 +26,7 @@ const (
 	measurementInterval = 100 * time.Millisecond
 )
 
-var errInterrupted = errors.New("recovery was cancelled or became urgent")
+var errInterrupted = errors.New("recovery was cancelled, became urgent or may take a tail")
 
 // Manager serves snapshots to peers and pulls snapshots for this node's replicas.
 type Manager struct {
@@ -88,7 +88,7 @@ func (m *Manager) StartRecovery(request Request) {
 		r = &recovery{manager: m, interrupt: func(error) {}}
 		m.recoveries[request.Log] = r
 		m.goroutines.Go(r.run)
-	} else if request.Urgent && !r.request.Urgent {
+	} else if (request.Urgent && !r.request.Urgent) || (request.AllowsTail && !r.request.AllowsTail) {
 		r.interrupt(errInterrupted)
 	}
 	r.request = request

@@ -57,6 +57,7 @@ type Endpoint struct {
 	handlers   map[RequestKind]Handler
 
 	streams                  streamPool
+	imports                  importMeter
 	moveLimiter              *rate.Limiter
 	pipelineCount, pullCount atomic.Int64
 

@@ -110,6 +110,8 @@ func (e *Endpoint) receiveChunk(ctx context.Context, stream *transport.Stream, p
 		}
 		err := chunk.VerifyAhead()
 		return func() error {
+			e.imports.addImports(1)
+			defer e.imports.addImports(-1)
 			// A chunk that has arrived is stored even after a cancellation.
 			err := e.config.Scheduler.Run(context.WithoutCancel(ctx), pull.Class, int64(len(chunk.Frames)),
 				func() error { return pull.OnChunk(chunk, header.SourceTime) })

@@ -16,6 +16,8 @@ const (
 	costSlow        = 50
 	slowRateDivisor = 4
 	costUnhealthy   = 100
+	// stalledFsyncDelay makes a source count as unhealthy a second before the verdict on its disk.
+	stalledFsyncDelay = 150 * time.Millisecond
 	// CostFailed applies for a recent failure of any stream to the node.
 	CostFailed = 200
 
@@ -163,7 +165,7 @@ func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
 	if time.Since(source.failedAt) < sourceStatsTTL {
 		cost += CostFailed
 	}
-	if e.config.GetHealth(node).State != health.Healthy {
+	if report := e.config.GetHealth(node); report.State != health.Healthy || report.FsyncDelay >= stalledFsyncDelay {
 		cost += costUnhealthy
 	}
 	return cost

@@ -62,7 +62,9 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 				view.newest.CommittedBytes)
 			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
 		}
-		if status.Recovery != nil {
+		// The fetch of a history has remaining bytes, but no position.
+		isFill := status.Recovery.GetPositionByte() == 0 && status.Recovery.GetRemainingBytes() > 0
+		if status.Recovery != nil && !isFill {
 			updateRecoveryEstimate(status.Recovery, status.LagBytes, view.newest)
 		}
 	}
@@ -125,7 +127,7 @@ func (v *logView) isElecting() bool {
 func (v *logView) findStallCause() string {
 	// A quorum that needs a recovering replica cannot commit, even if the leader reports no cause.
 	if v.leader.GetStallCause() == "" && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return v.isRunning(status) && (status.Recovery == nil || status == v.leader)
+		return v.isRunning(status) && (status.Recovery == nil || status == v.leader || v.isFollowing(status))
 	}) < v.getQuorumSize() {
 		return string(replica.StallNoQuorum)
 	}
@@ -141,7 +143,8 @@ func (v *logView) isDegraded() bool { return v.countReplicas(v.isFollowing) < v.
 // lacksSpare reports whether the loss of one more voter would stop a log that should survive it.
 func (v *logView) lacksSpare() bool {
 	return v.log.ReplicaCount > 1 && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return v.isFollowing(status) && !slices.Contains(v.unwritableReplicas, status)
+		isOnStandby := status.State == string(replica.StateStandby) && status.Leader == v.leader.GetNode()
+		return (v.isFollowing(status) || isOnStandby) && !slices.Contains(v.unwritableReplicas, status)
 	}) <= v.getQuorumSize()
 }
 

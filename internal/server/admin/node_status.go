@@ -123,7 +123,7 @@ func countReplica(status *weirv1.NodeStatus, hosted *node.ReplicaStatus) {
 		status.LeaderCount++
 	case hosted.State == replica.StatePaused:
 		status.PausedCount++
-	case hosted.State == replica.StateRecovering:
+	case hosted.State == replica.StateRecovering || hosted.State == replica.StateStandby:
 		status.RecoveringCount++
 	}
 }

@@ -251,7 +251,7 @@ func (v *logView) findLastEntry(id ids.ReplicaID) raft.Position {
 
 // hasMajority reports whether the log can continue without loss.
 func hasMajority(view *logView) bool {
-	votingStates := []replica.FlowState{replica.StateReplicating, replica.StatePaused, replica.StateRecovering}
+	votingStates := []replica.FlowState{replica.StateReplicating, replica.StatePaused, replica.StateRecovering, replica.StateStandby}
 	votingCount := view.countReplicas(func(status *weirv1.ReplicaStatus) bool {
 		return slices.Contains(votingStates, replica.FlowState(status.State))
 	})

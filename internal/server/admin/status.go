@@ -247,7 +247,7 @@ func (b *statusBuilder) addLog(view *logView, health logHealth) {
 		switch status.State {
 		case stateSuspect:
 			findings.suspect.add(view)
-		case string(replica.StatePaused), string(replica.StateRecovering):
+		case string(replica.StatePaused), string(replica.StateRecovering), string(replica.StateStandby):
 			if status.Role != string(replica.RoleLearner) {
 				findings.behind.add(view)
 			}

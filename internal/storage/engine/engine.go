@@ -62,6 +62,8 @@ type Options struct {
 	OnDamage func(ids.LogID, error)
 	// OnMissingRange, if not nil, receives a log that has a missing range after Open or an install. It must not block.
 	OnMissingRange func(ids.LogID)
+	// IsDiskBusy, if not nil, reports whether transfers need the whole disk. Joins of segments then wait.
+	IsDiskBusy func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

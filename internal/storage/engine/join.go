@@ -14,6 +14,9 @@ import (
 // joinRetryInterval is the wait after a join that has failed, as for damage or a lack of space.
 const joinRetryInterval = time.Minute
 
+// busyDiskInterval is how often a join checks Options.IsDiskBusy.
+const busyDiskInterval = time.Second
+
 // scheduleJoin requires t.mutex.
 func (t *logTable) scheduleJoin(log *appliedLog) {
 	log.needsJoin = true
@@ -41,6 +44,10 @@ func (t *logTable) takeJoinLog() (log *appliedLog, durableEnd store.Position) {
 
 func (e *Engine) runJoiner(ctx context.Context) {
 	for log, durableEnd := e.takeJoinLog(); log != nil; log, durableEnd = e.takeJoinLog() {
+		if e.options.IsDiskBusy != nil && e.options.IsDiskBusy() {
+			time.AfterFunc(busyDiskInterval, func() { e.finishJoin(log, true) })
+			continue
+		}
 		isJoined, err := e.joinSegment(ctx, log, durableEnd)
 		if err == nil || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrClosed) {
 			e.finishJoin(log, isJoined)

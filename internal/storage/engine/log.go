@@ -44,6 +44,8 @@ type appliedLog struct {
 	wasTruncated atomic.Bool
 	// lacksHistory means that the listener knows of a missing range.
 	lacksHistory atomic.Bool
+	// pieceBytes is the size of the frames in the open pieces.
+	pieceBytes atomic.Int64
 
 	// reportMutex orders the calls of OnApplied and OnCheckpoint, and guards reportedIndex, the highest index
 	// that the listener knows to be applied.

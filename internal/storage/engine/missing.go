@@ -96,6 +96,8 @@ type Piece struct {
 	*store.Piece
 	engine *Engine
 	log    *appliedLog
+	// countedBytes is its share of appliedLog.pieceBytes.
+	countedBytes uint64
 }
 
 // OpenPiece is store.Directory.OpenPiece. It blocks on disk.
@@ -117,7 +119,9 @@ func (p *Piece) Import(ctx context.Context, chunk store.Chunk) error {
 	if err := errors.Join(ctx.Err(), p.engine.checkOpen(p.log)); err != nil {
 		return err
 	}
-	return p.Piece.Import(chunk)
+	err := p.Piece.Import(chunk)
+	p.countBytes(p.Position().Byte - p.Extent().Start.Byte)
+	return err
 }
 
 // Commit makes the frames of p, which must all have arrived, a durable part of the log. It returns store.ErrUnconnected
@@ -137,6 +141,7 @@ func (p *Piece) Commit(ctx context.Context) error {
 		e.mutex.Unlock()
 		if err == nil {
 			err = log.primary.Fill(p.Piece)
+			p.countBytes(0)
 		}
 		if log.trimExpiredRange() || log.primary.MayNeedJoin() {
 			e.RequestCheckpoint(log.id)
@@ -149,6 +154,7 @@ func (p *Piece) Commit(ctx context.Context) error {
 // Close keeps the received frames for a later piece, if their range is still missing.
 func (p *Piece) Close() {
 	e := p.engine
+	p.countBytes(0)
 	p.Piece.Close()
 	e.mutex.Lock()
 	isDeleted := p.log.isDeleted

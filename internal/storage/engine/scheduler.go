@@ -82,6 +82,7 @@ type scheduler struct {
 // applier queues committed entries, and writes them to the stores on its workers.
 type applier struct {
 	*logTable
+	appliedBytes atomic.Uint64
 	checkpointer *checkpointer
 	scheduler    scheduler
 	delay        delayEstimator

@@ -97,6 +97,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		if err := a.writeFrames(log, store.Chunk{Start: before.End, Frames: frames}); err != nil {
 			return false, err
 		}
+		a.appliedBytes.Add(uint64(len(frames)))
 	}
 	if state.Sequencer.FirstOffset() != firstOffset {
 		state.AdvanceStart(apply.PlanTrim(log.primary, state.Sequencer.FirstOffset(), state.Extent.End))
@@ -173,3 +174,6 @@ func (a *applier) writeFrames(log *appliedLog, chunk store.Chunk) error {
 	}
 	return log.primary.WriteVerified(chunk, log.state.Extent.End)
 }
+
+// GetAppliedBytes returns the size of the frames that entries have added to the stores since the start.
+func (a *applier) GetAppliedBytes() uint64 { return a.appliedBytes.Load() }

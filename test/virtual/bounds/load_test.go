@@ -26,5 +26,12 @@ func runUnderLoad(t *testing.T, c *virtual.Cluster, load loadgen.Config, action 
 func requireNoMiss(t *testing.T, c *virtual.Cluster, load loadgen.Config, action func()) {
 	t.Helper()
 	result := runUnderLoad(t, c, load, action)
-	require.Zero(t, result.CountMissed(), "busy=%d timedOut=%d", result.Busy, result.TimedOut)
+	missesBySecond := map[int]int{}
+	for _, interval := range result.Seconds {
+		if count := int(interval.CountMissed()); count > 0 {
+			missesBySecond[interval.Second] = count
+		}
+	}
+	require.Zero(t, result.CountMissed(), "busy=%d timedOut=%d missesBySecond=%v firstError=%q",
+		result.Busy, result.TimedOut, missesBySecond, result.FirstError)
 }

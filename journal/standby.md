@@ -1,0 +1,48 @@
+# A standby: the history of a voter on a busy disk
+
+## Problem
+
+In `s2` a replica fetches S bytes on a disk of R = 100 MB/s, beside W = 41 MB/s of appends. With a tail it is a spare after 0.3 s, but
+[1 GB took 125 s](quiet-runs.md#the-main-job), where v0.3.0 took 22 s. That was 2.2 times S/(R − 2W), for no known reason. From W = R/2 on, the replica
+was paused again and again, each tail added a missing range, and the history never completed.
+
+The disk's bytes by class left no mystery: the WAL took 45 MB/s, apply 45, the fetch 7 to 10 and maintenance 3. W had been counted without headers and padding.
+A tenth more of it, twice, is half of what R − 2W leaves. So the scheduler wasted nothing, and only writing each record once could help.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Follow the log, but skip apply and take further tails | Not built. It breaks H2, and each skipped record must still be fetched, which is its second write |
+| Take entries into memory, apply them, and write the WAL only when a quorum needs it | Not built. It writes once and keeps a true follower, but a checkpoint would cover entries that the WAL never had, which the WAL, key files and the entry cache all rule out |
+| No tail on a busy disk, as in v0.3.0 | It converges, but the log has no spare for the whole copy |
+| Keep importing the newest records beside the fetch | Not built. It leaves as many bytes with two copies, and a tail takes as long from 1 s behind as from an hour |
+| **Stop following, and take a tail when the log needs one** | Chosen |
+
+A standby advertises no credit, so its leader pauses it as usual. It postpones that snapshot until its missing ranges are filled, and then takes it whole. Nothing in Raft or in H1 to H3 changes.
+
+It begins if the transfers wait for the local disk, the fetch is slower than the writers, and more than 5 s of it remain. It then at least doubles the rate. Only the 16 busiest logs stop by
+themselves, because thousands of tails at once would take seconds; the others become standbys only if they were paused anyway, and do not count as spares.
+
+It ends when the leader says that the quorum needs it, or any other voter is unhealthy or has a slow fsync. The second rule matters: a leader does not call a paused
+follower needed while the other one is merely slow. It also ends, for a minute, if the sources and not the disk prove to be the limit.
+
+## Is it a spare?
+
+`has_spare` says that appends would go on after the loss of one more voter. A standby counts while its transfers outrun the writers. In virtual time, with 4 MB/s on a disk of 2.7 times that, three things were needed for no miss:
+
+- Appends wait for its tail as for a hand-over, instead of 100 ms.
+- It reacts to a peer's running fsync of 190 ms. Waiting for the verdict on a hung disk missed 20 appends.
+- That alone missed 180, because the tail then came from the hung node, which still counted as healthy. The choice of a source now looks at the running fsync too.
+
+Between that failure and the tail, new records wait; none is acknowledged on fewer disks than before.
+
+## Results
+
+| `s2` with 0.88 GB, its kill, partition and change of leader; five shared cores, tmpfs, one run each | History complete after |
+|---|---|
+| Following all the time, extrapolated from 8 MB/s | About 110 s |
+| Standby | 39.4 s |
+| Also no join of segments while transfers keep the disk busy; it took 35 MB/s | 26.5 s |
+
+The rest above S/(R − W), 15 s, is mostly constant: a second of following after each tail, the pre-writing of the WAL after each start, and the partition, during which the standby cannot tell that its log is safe.
