@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -108,6 +109,7 @@ const maxObjectBytes = 16 << 20
 // frameCopier moves frames from the local replicas into one object at a time.
 type frameCopier struct {
 	local       *node.Node
+	objects     *objectsource.Source
 	builder     bucket.Builder
 	objectBytes int
 	buffer      []byte
@@ -115,7 +117,7 @@ type frameCopier struct {
 
 func (s *Service) newFrameCopier(local *node.Node) *frameCopier {
 	// Each uploading goroutine holds one object and its encoding.
-	return &frameCopier{local: local, objectBytes: int(min(s.budgetBytes/(2*(1+segmentWorkerCount)), maxObjectBytes))}
+	return &frameCopier{local: local, objects: s.tiering.Source, objectBytes: int(min(s.budgetBytes/(2*(1+segmentWorkerCount)), maxObjectBytes))}
 }
 
 func (f *frameCopier) isFull() bool { return f.builder.Size() >= f.objectBytes }
@@ -155,6 +157,14 @@ func (f *frameCopier) readChunk(ctx context.Context, c *capture, from store.Posi
 		f.buffer = make([]byte, sizeBytes)
 	}
 	chunk, err := f.local.ExportFrames(ctx, c.log, from, f.buffer[:0:sizeBytes])
+	// A new history copies the evicted records from the objects of the former one.
+	if (err == nil && chunk.Start != from && chunk.Start.Offset > c.firstOffset) || errors.Is(err, store.ErrNotLocal) || errors.Is(err, store.ErrCorrupt) {
+		if uploaded, objectErr := f.objects.ReadChunk(ctx, c.log, from); objectErr == nil {
+			chunk, err = uploaded, nil
+		} else {
+			err = errors.Join(err, objectErr)
+		}
+	}
 	if err == nil && chunk.Start.Byte <= c.mark.Byte && chunk.End.Byte > c.mark.Byte {
 		chunk.Frames, chunk.End = chunk.Frames[:c.mark.Byte-chunk.Start.Byte], getPosition(c.mark)
 	} else if err == nil && chunk.End == from {

@@ -15,11 +15,15 @@ var (
 		"Requests to the node's own object store, with every retry.", []string{"method"}, nil)
 	failedRequestsMetric = prometheus.NewDesc("weir_backup_failed_requests_total", "Those of them without a definite answer.", nil, nil)
 	writtenBytesMetric   = prometheus.NewDesc("weir_backup_written_bytes_total", "Size of the uploaded objects.", nil, nil)
+	replacedBytesMetric  = prometheus.NewDesc("weir_backup_replaced_bytes_total",
+		"Records that the node has uploaded again, because the store had lost or damaged their objects.", nil, nil)
 )
 
 // Describe implements prometheus.Collector.
 func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{pendingAgeMetric, failingMetric, requestsMetric, failedRequestsMetric, writtenBytesMetric} {
+	for _, description := range []*prometheus.Desc{
+		pendingAgeMetric, failingMetric, requestsMetric, failedRequestsMetric, writtenBytesMetric, replacedBytesMetric,
+	} {
 		descriptions <- description
 	}
 }
@@ -40,4 +44,5 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- prometheus.MustNewConstMetric(failedRequestsMetric, prometheus.CounterValue, float64(counts.FailedRequests))
 	metrics <- prometheus.MustNewConstMetric(writtenBytesMetric, prometheus.CounterValue, float64(counts.WrittenBytes))
+	metrics <- prometheus.MustNewConstMetric(replacedBytesMetric, prometheus.CounterValue, float64(s.tiering.replacedBytes.Load()))
 }

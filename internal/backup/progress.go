@@ -37,12 +37,12 @@ type logProgress struct {
 // hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log.
 func (p *logProgress) hasBacklog() bool { return p.endByte > p.uploads.GetEnd().Byte+segmentBytes }
 
-func (p *logProgress) needsSegment(now time.Time) bool {
+func (p *logProgress) needsSegment(now time.Time, limitBytes uint64) bool {
 	if p.isUploadingSegment || now.Before(p.segmentTime) {
 		return false
 	}
 	// Retention waits for segment objects, so they come when half of it has passed.
-	limitBytes := min(cmp.Or(p.retention.MaxBytes, 2*segmentBytes)/2, segmentBytes)
+	limitBytes = min(cmp.Or(p.retention.MaxBytes, 2*segmentBytes)/2, cmp.Or(limitBytes, segmentBytes), segmentBytes)
 	maxAge := min(cmp.Or(p.retention.MaxAge, 2*bucket.SegmentAge)/2, bucket.SegmentAge)
 	// A step of the wall clock can only move the upload.
 	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
@@ -52,6 +52,9 @@ func (p *logProgress) needsSegment(now time.Time) bool {
 
 // progressTable has the logs that the node leads.
 type progressTable struct {
+	// segmentLimitBytes, unless it is 0, lowers segmentBytes, so that small segments can be evicted soon.
+	segmentLimitBytes uint64
+
 	mutex sync.Mutex
 	logs  map[ids.LogID]*logProgress
 }
@@ -115,7 +118,7 @@ func (t *progressTable) startSegment(now time.Time) (selected ids.LogID) {
 	defer t.mutex.Unlock()
 	var best *logProgress
 	for log, progress := range t.logs {
-		if !progress.needsSegment(now) {
+		if !progress.needsSegment(now, t.segmentLimitBytes) {
 			continue
 		}
 		if best == nil || (progress.hasBacklog() && (!best.hasBacklog() ||

@@ -42,6 +42,7 @@ type Service struct {
 	store    atomic.Pointer[objectstore.Store]
 	isProbed bool
 	progress progressTable
+	tiering  *Tiering
 	// segmentRequests wakes the goroutines that upload segment objects.
 	segmentRequests chan struct{}
 	failures        failureTable
@@ -73,6 +74,9 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
+		if s.tiering.policy.IsEnabled {
+			jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
+		}
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}
@@ -205,10 +209,12 @@ func (s *Service) getStore(ctx context.Context, state *catalog.State) (objectsto
 		access = objectstore.Create
 	}
 	store, err := s.stores.openStore(ctx, s.stores.URL, access)
-	if err == nil {
-		s.store.Store(&store)
+	if err != nil {
+		return nil, err
+	} else if !s.store.CompareAndSwap(nil, &store) {
+		store.Close() // A read has opened it meanwhile.
 	}
-	return store, err
+	return *s.store.Load(), nil
 }
 
 // beginBackup records identity in the catalog, unless another node has.

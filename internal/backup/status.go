@@ -25,6 +25,7 @@ const (
 	jobKeys
 	jobDeletion
 	jobCatalog
+	jobEviction
 	jobCollection
 	jobRestore
 	jobCount
@@ -32,7 +33,7 @@ const (
 
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
-	"upload the end of a deleted log", "upload the catalog", "delete old objects", "restore a replica",
+	"upload the end of a deleted log", "upload the catalog", "evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.
@@ -78,6 +79,7 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 		RestoredBytes: s.restoredBytes.Load(),
 	}
 	local := s.member.Node()
+	status.EvictionError = s.describeEvictionFailure(local)
 	// A rolling upgrade waits for a healthy status, and the backup waits for the upgrade.
 	if local == nil || s.member.ClusterVersion() < ids.ClusterVersion4 || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
 		return status

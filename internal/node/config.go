@@ -71,6 +71,8 @@ type Config struct {
 	GetClusterVersion func() ids.ClusterVersion
 	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
 	EncodeNewerCatalog func(historyID, version uint64) []byte
+	// Objects is nil, or the last source of the records that no replica has.
+	Objects ObjectSource
 	// IgnoresBackup lets retention remove records that are not in the object store of the cluster.
 	IgnoresBackup bool
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.

@@ -26,6 +26,7 @@ func (n *Node) newFetcher() *fetcher.Fetcher {
 		Store:             snapshotStore{n.engine, n},
 		Scheduler:         n.disk,
 		FindPlacements:    n.findPlacements,
+		Objects:           n.config.Objects,
 		OpenFile:          n.openKeyFileRequest,
 		GetHostedReplica:  n.FindReplicaID,
 		GetClusterVersion: n.config.GetClusterVersion,

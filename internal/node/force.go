@@ -29,6 +29,8 @@ type StoredOffsets struct {
 	MissingEnd uint64
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
+	// MayFollowEviction means that the store is that of an unfinished snapshot, which may begin after records that its source has evicted.
+	MayFollowEviction bool
 	// IsSoleVoter means that the replica is its own quorum, so no other leader can have replaced its durable entries.
 	IsSoleVoter bool
 	// Stopped is nil unless damage keeps the replica from starting.
@@ -45,7 +47,7 @@ func (o StoredOffsets) FindUnverifiedStart(settings catalog.Settings, now time.T
 	start := o.Extent.Start
 	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
 	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
-	if o.Replica > 0 || o.Trimmed >= start.Offset || isBeyondSize || isBeyondAge {
+	if (o.Replica > 0 && !o.MayFollowEviction) || o.Trimmed >= start.Offset || isBeyondSize || isBeyondAge {
 		return 0
 	}
 	return start.Offset
@@ -79,7 +81,8 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	}
 	offsets.Extent, err = n.engine.FindStoredExtent(log)
 	offsets.Store = offsets.Extent.End.Offset
-	if offsets.Replica == 0 && offsets.Extent.Start.Offset > 0 {
+	offsets.MayFollowEviction = offsets.Extent.Start.Offset > offsets.Replica && n.config.Objects != nil && n.config.Objects.MayEvict(log)
+	if (offsets.Replica == 0 && offsets.Extent.Start.Offset > 0) || offsets.MayFollowEviction {
 		offsets.Trimmed = n.engine.FindTrimmedOffset(log)
 	}
 	return offsets, err

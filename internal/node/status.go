@@ -21,6 +21,8 @@ type ReplicaStatus struct {
 	Log ids.LogID
 	// StoredBytes is the size of the retained records, of which the replica lacks MissingHistoryBytes.
 	StoredBytes, MissingHistoryBytes uint64
+	// EvictedOffsetCount offsets from FirstOffset on are in the object store instead.
+	EvictedOffsetCount uint64
 	// StreamEndByte is the position at which the stored stream ends.
 	StreamEndByte uint64
 	// HasDamage means that retained records are corrupt, and that their repair has failed.
@@ -56,6 +58,7 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 			status.StoredBytes = applied.StoredBytes
 			status.MissingHistoryBytes = n.engine.CountMissingBytes(status.Log)
 			status.StreamEndByte = applied.EndByte
+			status.EvictedOffsetCount = applied.EvictedEndOffset - min(status.FirstOffset, applied.EvictedEndOffset)
 			status.HasDamage = applied.HasDamage
 			if status.Recovery != nil {
 				status.StoredBytes += applied.UnappliedBytes
@@ -88,6 +91,9 @@ func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, end
 	hash, err := n.engine.ComputeHash(ctx, log, endOffset)
 	if err != nil {
 		n.reportDamage(log, err)
+		return nil, err
+	}
+	if err := n.verifyEvictedRecords(ctx, log); err != nil {
 		return nil, err
 	}
 	if _, err := n.verifyKeyFiles(ctx, log, iosched.ClientRead); err != nil {

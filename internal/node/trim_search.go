@@ -5,14 +5,20 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/query"
 )
 
-// trimQueueLength bounds the searches that wait for the store. A leader repeats a dropped one.
-const trimQueueLength = 1024
+// trimQueueLength bounds the searches that wait for the store, and maxObjectSearches those that may wait for the object store.
+// A leader repeats a dropped one.
+const (
+	trimQueueLength   = 1024
+	maxObjectSearches = 32
+)
 
 type trimSearch struct {
 	log    ids.LogID
@@ -27,17 +33,32 @@ func (n *Node) queueTrimSearch(log ids.LogID, search sequencer.TrimSearch) {
 	}
 }
 
+// serveTrimSearches keeps a slow object store from delaying the logs whose records are local.
 func (n *Node) serveTrimSearches() {
+	var objectSearches errgroup.Group
+	objectSearches.SetLimit(maxObjectSearches)
+	defer func() { _ = objectSearches.Wait() }() // They return no error.
 	for {
 		select {
 		case request := <-n.trimSearches:
-			result, err := n.searchTrim(n.ctx, request.log, request.search)
-			if hosted := n.FindReplica(request.log); hosted != nil && err == nil {
-				hosted.Post(func(r *replica.Replica) { r.OnTrimSearched(result) })
+			if history, err := n.engine.GetLocalHistory(request.log); err != nil || !history.HasEvictedRecords() {
+				n.runTrimSearch(request)
+				continue
 			}
+			objectSearches.TryGo(func() error {
+				n.runTrimSearch(request)
+				return nil
+			})
 		case <-n.ctx.Done():
 			return
 		}
+	}
+}
+
+func (n *Node) runTrimSearch(request trimSearch) {
+	result, err := n.searchTrim(n.ctx, request.log, request.search)
+	if hosted := n.FindReplica(request.log); hosted != nil && err == nil {
+		hosted.Post(func(r *replica.Replica) { r.OnTrimSearched(result) })
 	}
 }
 

@@ -328,6 +328,8 @@ type ReplicaStatus struct {
 	LacksHistory bool `protobuf:"varint,31,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
 	// The replica stands in for one on a node that is expected to return.
 	IsOnLoan bool `protobuf:"varint,32,opt,name=is_on_loan,json=isOnLoan,proto3" json:"is_on_loan,omitempty"`
+	// How many offsets from first_offset on the replica does not store, because the object store has them. They are not missing.
+	EvictedOffsetCount uint64 `protobuf:"varint,90,opt,name=evicted_offset_count,json=evictedOffsetCount,proto3" json:"evicted_offset_count,omitempty"`
 	// The offsets below next_offset that the log has skipped.
 	Gaps []*OffsetRange `protobuf:"bytes,40,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// The limits that the log has committed, without kafka_log_append_time. Unset until it has had an entry with them.
@@ -597,6 +599,13 @@ func (x *ReplicaStatus) GetIsOnLoan() bool {
 		return x.IsOnLoan
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetEvictedOffsetCount() uint64 {
+	if x != nil {
+		return x.EvictedOffsetCount
+	}
+	return 0
 }
 
 func (x *ReplicaStatus) GetGaps() []*OffsetRange {
@@ -5178,7 +5187,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\"\n" +
 	"\n" +
 	"size_bytes\x18F \x01(\x04H\x00R\tsizeBytes\x88\x01\x01B\r\n" +
-	"\v_size_bytes\"\xf1\t\n" +
+	"\v_size_bytes\"\xa3\n" +
+	"\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -5221,7 +5231,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15missing_history_bytes\x18\x1e \x01(\x04R\x13missingHistoryBytes\x12#\n" +
 	"\rlacks_history\x18\x1f \x01(\bR\flacksHistory\x12\x1c\n" +
 	"\n" +
-	"is_on_loan\x18  \x01(\bR\bisOnLoan\x12(\n" +
+	"is_on_loan\x18  \x01(\bR\bisOnLoan\x120\n" +
+	"\x14evicted_offset_count\x18Z \x01(\x04R\x12evictedOffsetCount\x12(\n" +
 	"\x04gaps\x18( \x03(\v2\x14.weir.v1.OffsetRangeR\x04gaps\x12,\n" +
 	"\x06limits\x18) \x01(\v2\x14.weir.v1.LogSettingsR\x06limits\x12%\n" +
 	"\x0eretained_bytes\x18F \x01(\x04R\rretainedBytes\"5\n" +

@@ -225,6 +225,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EvictedOffsetCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedOffsetCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RetainedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
 		i--
@@ -4859,6 +4866,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.RetainedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
 	}
+	if m.EvictedOffsetCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedOffsetCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7907,6 +7917,25 @@ func (m *ReplicaStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedOffsetCount", wireType)
+			}
+			m.EvictedOffsetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedOffsetCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20099,6 +20128,25 @@ func (m *ReplicaStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedOffsetCount", wireType)
+			}
+			m.EvictedOffsetCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedOffsetCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -164,8 +164,10 @@ type NodeBackupStatus struct {
 	RestoredBytes uint64 `protobuf:"varint,9,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Why the last search for objects to delete has failed, on the catalog's leader. It costs only space.
 	CollectionError string `protobuf:"bytes,10,opt,name=collection_error,json=collectionError,proto3" json:"collection_error,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why the node cannot evict uploaded records, or cannot reach the only copy of those that it has evicted.
+	EvictionError string `protobuf:"bytes,90,opt,name=eviction_error,json=evictionError,proto3" json:"eviction_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeBackupStatus) Reset() {
@@ -264,6 +266,13 @@ func (x *NodeBackupStatus) GetRestoredBytes() uint64 {
 func (x *NodeBackupStatus) GetCollectionError() string {
 	if x != nil {
 		return x.CollectionError
+	}
+	return ""
+}
+
+func (x *NodeBackupStatus) GetEvictionError() string {
+	if x != nil {
+		return x.EvictionError
 	}
 	return ""
 }
@@ -800,7 +809,7 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\x16oldest_pending_seconds\x18\x02 \x01(\x01R\x14oldestPendingSeconds\x12*\n" +
 	"\x11pending_log_count\x18\x03 \x01(\rR\x0fpendingLogCount\x120\n" +
 	"\x14unreported_log_count\x18\x04 \x01(\rR\x12unreportedLogCount\x12/\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x19.weir.v1.NodeBackupStatusR\x05nodes\"\x94\x03\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x19.weir.v1.NodeBackupStatusR\x05nodes\"\xbb\x03\n" +
 	"\x10NodeBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fobject_store\x18\x02 \x01(\tR\vobjectStore\x124\n" +
@@ -812,7 +821,8 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\rrestore_error\x18\b \x01(\tR\frestoreError\x12%\n" +
 	"\x0erestored_bytes\x18\t \x01(\x04R\rrestoredBytes\x12)\n" +
 	"\x10collection_error\x18\n" +
-	" \x01(\tR\x0fcollectionError\"\x15\n" +
+	" \x01(\tR\x0fcollectionError\x12%\n" +
+	"\x0eeviction_error\x18Z \x01(\tR\revictionError\"\x15\n" +
 	"\x13VerifyBackupRequest\"\xb5\x01\n" +
 	"\x14VerifyBackupResponse\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\rR\fcheckedCount\x12#\n" +

@@ -49,7 +49,7 @@ func addBackupStatus(text *textOutput, status *weirv1.GetBackupStatusResponse) {
 			fmt.Sprintf("%.1f s", node.OldestPendingSeconds), node.RestoringReplicaCount)
 	}
 	for _, node := range status.Nodes {
-		for _, message := range []string{node.Error, node.RestoreError, node.CollectionError} {
+		for _, message := range []string{node.Error, node.RestoreError, node.CollectionError, node.EvictionError} {
 			if message != "" {
 				text.addLine("%s: %s", node.Node, message)
 			}

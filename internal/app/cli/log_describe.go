@@ -36,6 +36,11 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	if log.UploadedOffset > 0 {
 		text.addRow("uploaded offset:", log.UploadedOffset)
 	}
+	for _, replica := range log.Replicas {
+		if replica.EvictedOffsetCount > 0 {
+			text.addRow("first offset on "+replica.Node+":", replica.FirstOffset+replica.EvictedOffsetCount)
+		}
+	}
 	if len(log.RecoveryOffsets) > 0 {
 		text.addRow("recovery offsets:", log.RecoveryOffsets)
 	}

@@ -72,6 +72,7 @@ type Settings struct {
 	FaultInjection         bool
 	LogLevel               slog.Level
 	ObjectStore            ObjectStore
+	Eviction               Eviction
 	// KafkaAutomaticPartitions is kafka.Config.AutomaticPartitionCount.
 	KafkaAutomaticPartitions int
 }
@@ -129,6 +130,7 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.KafkaAutomaticPartitions, "kafka-auto-create-partitions", 0,
 		"partitions of a topic that a Kafka client creates by using its name (0: none is created)")
 	s.ObjectStore.addFlags(flags)
+	s.Eviction.addFlags(flags)
 	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
 		"lowest `level` of diagnostic messages: debug, info, warn or error")
 	return flags

@@ -155,6 +155,12 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	host.applyTo(&clusterConfig)
 	notices := new(server.LeaderNotices)
 	clusterConfig.Node.OnLeadership = notices.Add
+	tiering := backup.NewTiering(int64(settings.MemoryLimit), backup.EvictionPolicy{
+		IsEnabled: settings.Eviction.IsEnabled, LocalHistoryBytes: int64(settings.Eviction.LocalHistoryBytes),
+		SegmentBytes: uint64(settings.SegmentBytes),
+	})
+	defer tiering.Close()
+	clusterConfig.Node.Objects = tiering
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
@@ -171,6 +177,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	serveResult := make(chan error, 1)
 	servers, serveContext := errgroup.WithContext(serveContext)
 	backups := backup.New(member, stores, int64(settings.MemoryLimit), logger)
+	backups.ConnectTiering(tiering)
 	// The node does not wait for these goroutines, because a call to a hung directory cannot be interrupted.
 	go backups.Run(serveContext)
 	clientServer := newServer(host, settings, member, backups, certificates, notices, auditLog, logger)

@@ -68,7 +68,11 @@ var errVisitEnded = errors.New("the visitor has returned false")
 
 // VisitSegments lists the segment objects of log, newest first within each history, until visit returns false.
 func (b *Bucket) VisitSegments(ctx context.Context, log ids.LogID, visit func(Range) bool) error {
-	err := objectstore.ListAll(ctx, b.store, b.formatLogDirectory(log), objectstore.MaxPageSize, func(info objectstore.Info) error {
+	return b.visitSegmentsIn(ctx, log, b.formatLogDirectory(log), objectstore.MaxPageSize, visit)
+}
+
+func (b *Bucket) visitSegmentsIn(ctx context.Context, log ids.LogID, directory string, pageSize int, visit func(Range) bool) error {
+	err := objectstore.ListAll(ctx, b.store, directory, pageSize, func(info objectstore.Info) error {
 		r, err := b.parseSegmentName(log, info.Name)
 		r.StoreTime = info.ModifyTime
 		if err == nil && !visit(r) {

@@ -18,7 +18,8 @@ const (
 	// start at a name, so that bounds the search for a byte.
 	groupShift = 34
 
-	segmentFormat = "%08x_%016x/%08x/%016x_%016x_%016x_%016x_%016x_%016x_%08x"
+	groupFormat   = "%08x_%016x/%08x/"
+	segmentFormat = groupFormat + "%016x_%016x_%016x_%016x_%016x_%016x_%016x_%016x_%08x"
 	catalogFormat = "%016x_%016x_%016x_%08x"
 	tailFormat    = "%016x_%08x"
 )
@@ -33,6 +34,10 @@ func (b *Bucket) formatLogDirectory(log ids.LogID) string {
 	return fmt.Sprintf("%s%016x/", b.formatDirectory("segments"), uint64(log))
 }
 
+func (b *Bucket) formatGroupDirectory(log ids.LogID, history History, group uint32) string {
+	return b.formatLogDirectory(log) + fmt.Sprintf(groupFormat, ^history.Generation, history.Nonce, ^group)
+}
+
 func (b *Bucket) createTailName(node ids.NodeID, unixNanos int64) string {
 	return fmt.Sprintf("%s%08x/"+tailFormat, b.formatDirectory("tails"), uint32(node), uint64(unixNanos), rand.Uint32())
 }
@@ -43,22 +48,22 @@ func parseTailTime(name string) (unixNanos int64, err error) {
 	return int64(time), err
 }
 
-// createSegmentName includes all that a plan needs, so that it reads only the objects that it selects.
+// createSegmentName includes all that a plan or a seek needs, so that it reads only the objects that it selects.
 func (b *Bucket) createSegmentName(r *Range) string {
 	return b.formatLogDirectory(r.Log) + fmt.Sprintf(segmentFormat,
 		^r.History.Generation, r.History.Nonce, ^uint32(r.End.Byte>>groupShift), ^r.End.Byte, ^r.CheckpointIndex,
-		r.Start.Byte, r.Start.Offset, r.End.Offset, uint64(r.CaptureTime), rand.Uint32())
+		r.Start.Byte, r.Start.Offset, r.End.Offset, uint64(r.CaptureTime), uint64(r.End.Timestamp), uint64(r.maxEventTime), rand.Uint32())
 }
 
 // parseSegmentName returns a range that lacks what only the object's directory has.
 func (b *Bucket) parseSegmentName(log ids.LogID, name string) (Range, error) {
 	r := Range{entry: entry{Log: log}, Object: name, isSegment: true}
-	var captureTime uint64
+	var captureTime, endTime, maxEventTime uint64
 	_, err := fmt.Sscanf(name[len(b.formatLogDirectory(log)):], segmentFormat,
 		&r.History.Generation, &r.History.Nonce, new(uint32), &r.End.Byte, &r.CheckpointIndex,
-		&r.Start.Byte, &r.Start.Offset, &r.End.Offset, &captureTime, new(uint32))
+		&r.Start.Byte, &r.Start.Offset, &r.End.Offset, &captureTime, &endTime, &maxEventTime, new(uint32))
 	r.History.Generation, r.End.Byte, r.CheckpointIndex = ^r.History.Generation, ^r.End.Byte, ^r.CheckpointIndex
-	r.CaptureTime = int64(captureTime)
+	r.CaptureTime, r.End.Timestamp, r.maxEventTime = int64(captureTime), int64(endTime), int64(maxEventTime)
 	return r, err
 }
 

@@ -1,7 +1,7 @@
 package bucket
 
 // The content of a tail or segment object is the frames and the checkpoint of each range, the directory of entries, and a
-// trailer.
+// trailer. A segment object also has an index (block_index.go).
 
 import (
 	"context"
@@ -44,13 +44,15 @@ type entry struct {
 
 var entryBytes = binary.Size(entry{})
 
-// Range is a part of a log's stream in one object. In a result of VisitSegments, Start and End have only Byte and Offset.
+// Range is a part of a log's stream in one object. In a result of VisitSegments, Start has only Byte and Offset, and End has no Hash.
 type Range struct {
 	entry
 	Object string
 	// StoreTime is that of a result of VisitSegments.
 	StoreTime time.Time
 	isSegment bool
+	// maxEventTime is the highest of its blocks, if isSegment.
+	maxEventTime int64
 }
 
 // Builder collects the content of one object in memory. The zero value is empty.
@@ -96,13 +98,25 @@ func (b *Bucket) PutTail(ctx context.Context, node ids.NodeID, builder *Builder)
 	return b.putObject(ctx, b.createTailName(node, time.Now().UnixNano()), builder.takeContent())
 }
 
-// PutSegment is PutTail for a segment object. builder must have one range.
+// PutSegment is PutTail for a segment object. builder must have one range. It reads the frames back, because a new
+// replica relies on the object without reading it.
 func (b *Bucket) PutSegment(ctx context.Context, builder *Builder) error {
 	if len(builder.entries) != 1 {
 		panic(fmt.Sprintf("segment object with %d ranges", len(builder.entries)))
 	}
-	name := b.createSegmentName(&Range{entry: builder.entries[0]})
-	return b.putObject(ctx, name, builder.takeContent())
+	r := Range{entry: builder.entries[0]}
+	index, err := buildBlockIndex(r, builder.content[:r.End.Byte-r.Start.Byte])
+	builder.content = index.appendTo(builder.content)
+	content := builder.takeContent()
+	if err != nil {
+		return err
+	}
+	r.Object = b.createSegmentName(&index.Range)
+	if err := b.putObject(ctx, r.Object, content); err != nil || r.Start == r.End {
+		return err
+	}
+	_, err = b.ReadChunk(ctx, r, r.Start, r.End.Byte)
+	return err
 }
 
 // ReadDirectory returns the ranges of the tail or segment object called name.

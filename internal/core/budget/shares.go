@@ -26,6 +26,7 @@ const (
 	Inbox
 	Fetches
 	Backup
+	ObjectCache
 	RunningReads
 	AnonymousRequests
 	ReceivedRequests
@@ -99,12 +100,13 @@ var definitions = [ShareCount]Definition{
 	Cursors:           {1, 128, Retained, "Cursors", "A new cursor gets `BUSY`"},
 	Catalog:           {13, 128, Retained, "The catalog", "New logs are refused"},
 	Backlog:           {3, 64, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
-	WALFrame:          {1, 16, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
+	WALFrame:          {3, 64, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
 	WALLoads:          {1, 256, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
 	PeerQueues:        {3, 128, Transient, "Unsent replication frames", "The leader waits for that peer"},
 	Inbox:             {1, 128, Transient, "Received messages, up to 4 MiB for each shard and lane", "The peer waits"},
-	Fetches:           {3, 256, Transient, "Ranges that are fetched from other nodes or the object store", "The next fetch waits"},
+	Fetches:           {3, 256, Transient, "Ranges that are fetched from other nodes", "The next fetch waits"},
 	Backup:            {3, 128, Transient, "Objects that are being uploaded", "The next upload waits"},
+	ObjectCache:       {1, 64, Transient, "Blocks, indexes and listings of the object store, with their read-ahead", "The oldest are dropped"},
 	RunningReads:      {1, 64, Transient, "Reads in progress", "The next read waits"},
 	ReceivedRequests:  {3, 128, Transient, "Received gRPC requests", "Connections pause"},
 	AnonymousRequests: {1, 128, Transient, "Bytes received without a credential, a third for each listener", "Connections pause"},

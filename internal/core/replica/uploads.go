@@ -13,3 +13,8 @@ func (r *Replica) RecordUploads(historyNonce uint64, uploads sequencer.Uploads) 
 		r.proposeControl(r.host.Now(), sequencer.EncodeUploads(historyNonce, uploads))
 	}
 }
+
+// ListUploadedHistories is that of the committed sequencer.State.
+func (r *Replica) ListUploadedHistories() []sequencer.UploadedHistory {
+	return r.state.ListUploadedHistories()
+}

@@ -1,4 +1,4 @@
-// Package fetcher gets the history of a log from whoever has it: voters, learners and listed holders. A source may itself lack
+// Package fetcher gets the history of a log from whoever has it: voters, learners, listed holders and the object store. A source may itself lack
 // ranges or have damage, so each request goes to one source after another, the cheapest first, and continues where the
 // previous one stopped. Package transfer carries the requests.
 //

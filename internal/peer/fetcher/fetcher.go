@@ -35,6 +35,16 @@ type Source interface {
 	RunQuery(ctx context.Context, log ids.LogID, q query.Query) (query.Answer, error)
 }
 
+// ObjectSource is the Source for the object store. It leaves the local disk scheduler to the handler of FetchFrames.
+type ObjectSource interface {
+	Source
+	// GetEvictableByte returns the stream byte up to which the only missing range of log need not be filled, or 0. It does not block.
+	GetEvictableByte(log ids.LogID) uint64
+	// EvictMissingRange checks the objects of that range, which ends at or before that byte, and reports whether the store now
+	// begins after it.
+	EvictMissingRange(ctx context.Context, log ids.LogID, missing store.Extent) bool
+}
+
 // Store is the part of *engine.Engine that the fetcher uses. Its methods are documented there.
 type Store interface {
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
@@ -78,9 +88,8 @@ type Config struct {
 	GetClusterVersion func() ids.ClusterVersion
 	// GetMoveRateLimit is that of snapshot.Config.
 	GetMoveRateLimit func() float64
-	// ListOtherSources, if not nil, returns the sources that are tried after the nodes. It must not block.
-	// No node sets it yet; it is for the object store (journal/backup.md).
-	ListOtherSources func(log ids.LogID) []Source
+	// Objects, if not nil, is tried after the nodes.
+	Objects ObjectSource
 	// OpenFile, if not nil, serves FetchFiles.
 	OpenFile func(log ids.LogID, name []byte) (io.ReadCloser, error)
 	// PieceBytes is about how much of a missing range is fetched and synced as a unit, if segments are smaller. The default is 64 MiB.
@@ -148,8 +157,8 @@ type sourceIterator struct {
 
 func (f *Fetcher) iterateSources(log ids.LogID, placement Placement) *sourceIterator {
 	sources := &sourceIterator{fetcher: f, log: log, placement: placement, nodes: placement.listNodes()}
-	if f.config.ListOtherSources != nil {
-		sources.others = f.config.ListOtherSources(log)
+	if f.config.Objects != nil {
+		sources.others = []Source{f.config.Objects}
 	}
 	return sources
 }

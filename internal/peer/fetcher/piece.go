@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -92,7 +91,13 @@ func (f *Fetcher) fillPieces(ctx context.Context, log ids.LogID, placement Place
 	}
 	defer unlock()
 	for _, missing := range slices.Backward(f.config.Store.ListMissingRanges(log)) {
-		err = f.fillRangeEnd(ctx, log, placement, missing, min(pieceCount, max(len(placement.Replicas), 1)))
+		minByte := f.getEvictableByte(log)
+		if missing.End.Byte <= minByte && f.config.Objects.EvictMissingRange(ctx, log, missing) {
+			return nil
+		} else if missing.End.Byte <= minByte {
+			minByte = 0
+		}
+		err = f.fillRangeEnd(ctx, log, placement, missing, max(minByte, missing.Start.Byte), min(pieceCount, max(len(placement.Replicas), 1)))
 		if err == nil {
 			break
 		}
@@ -100,8 +105,18 @@ func (f *Fetcher) fillPieces(ctx context.Context, log ids.LogID, placement Place
 	return err
 }
 
-// fillRangeEnd fetches the last pieceCount pieces of missing concurrently. It fails unless it commits one.
-func (f *Fetcher) fillRangeEnd(ctx context.Context, log ids.LogID, placement Placement, missing store.Extent, pieceCount int) error {
+func (f *Fetcher) getEvictableByte(log ids.LogID) uint64 {
+	if f.config.Objects == nil {
+		return 0
+	}
+	return f.config.Objects.GetEvictableByte(log)
+}
+
+// fillRangeEnd fetches the last pieceCount pieces of missing concurrently, or fewer that reach stream byte minByte. It fails
+// unless it commits one.
+func (f *Fetcher) fillRangeEnd(
+	ctx context.Context, log ids.LogID, placement Placement, missing store.Extent, minByte uint64, pieceCount int,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var pieces []*engine.Piece
 	var results []chan error
@@ -113,8 +128,8 @@ func (f *Fetcher) fillRangeEnd(ctx context.Context, log ids.LogID, placement Pla
 			piece.Close()
 		}
 	}()
-	for len(pieces) < pieceCount && missing.Start != missing.End {
-		piece, err := f.openLastPiece(ctx, log, placement, missing)
+	for len(pieces) < pieceCount && missing.End.Byte > minByte {
+		piece, err := f.openLastPiece(ctx, log, placement, missing, minByte)
 		if err != nil && len(pieces) == 0 {
 			return err
 		} else if err != nil {
@@ -140,10 +155,12 @@ func (f *Fetcher) fillRangeEnd(ctx context.Context, log ids.LogID, placement Pla
 }
 
 // openLastPiece opens a piece that ends where missing does, and that one source has whole.
-func (f *Fetcher) openLastPiece(ctx context.Context, log ids.LogID, placement Placement, missing store.Extent) (*engine.Piece, error) {
+func (f *Fetcher) openLastPiece(
+	ctx context.Context, log ids.LogID, placement Placement, missing store.Extent, minByte uint64,
+) (*engine.Piece, error) {
 	var start store.Position
 	err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) (err error) {
-		start, err = next.FindPieceStart(next.ctx, log, missing.End, missing.Start.Byte, f.config.PieceBytes)
+		start, err = next.FindPieceStart(next.ctx, log, missing.End, minByte, f.config.PieceBytes)
 		if err == nil && start.Byte >= missing.End.Byte {
 			err = fmt.Errorf("a piece that ends at byte %d cannot start at byte %d", missing.End.Byte, start.Byte)
 		}
@@ -162,7 +179,7 @@ func (f *Fetcher) openLastPiece(ctx context.Context, log ids.LogID, placement Pl
 func (f *Fetcher) fetchPiece(ctx context.Context, log ids.LogID, placement Placement, piece *engine.Piece) error {
 	for piece.Position() != piece.Extent().End {
 		startByte := piece.Position().Byte
-		err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) error { return next.advancePiece(log, piece, &f.filledBytes) })
+		err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) error { return f.advancePiece(next, log, piece) })
 		if piece.Position().Byte <= startByte {
 			return errors.Join(err, fmt.Errorf("log=%d: no source has sent frames from byte %d", log, startByte))
 		}
@@ -170,7 +187,7 @@ func (f *Fetcher) fetchPiece(ctx context.Context, log ids.LogID, placement Place
 	return nil
 }
 
-func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece, filledBytes *atomic.Uint64) error {
+func (f *Fetcher) advancePiece(a *attempt, log ids.LogID, piece *engine.Piece) error {
 	remainder := store.Extent{Start: piece.Position(), End: piece.Extent().End}
 	if remainder.Start == remainder.End {
 		return nil // The previous source has failed after its last chunk.
@@ -185,10 +202,17 @@ func (a *attempt) advancePiece(log ids.LogID, piece *engine.Piece, filledBytes *
 	startTime := time.Now()
 	err := a.FetchFrames(a.ctx, log, remainder, iosched.Snapshot, func(chunk store.Chunk) error {
 		// A chunk that has arrived is stored even after a cancellation.
-		if err := piece.Import(context.WithoutCancel(a.ctx), chunk); err != nil {
+		importChunk := func() error { return piece.Import(context.WithoutCancel(a.ctx), chunk) }
+		var err error
+		if a.claim == nil {
+			err = f.config.Scheduler.Run(a.ctx, iosched.Snapshot, int64(len(chunk.Frames)), importChunk)
+		} else {
+			err = importChunk()
+		}
+		if err != nil {
 			return err
 		}
-		filledBytes.Add(uint64(len(chunk.Frames)))
+		f.filledBytes.Add(uint64(len(chunk.Frames)))
 		if a.claim != nil && a.claim.RecordRate(piece.Position().Byte-remainder.Start.Byte, time.Since(startTime)) {
 			return errSourceSlow
 		}

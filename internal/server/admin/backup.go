@@ -99,6 +99,9 @@ func (b *statusBuilder) addBackup() {
 		} else if backup.GetError() != "" {
 			b.addProblem(severityInfo, "backup", name, logList{}, "%s: %s", name, backup.Error)
 		}
+		if backup.GetEvictionError() != "" {
+			b.addProblem(severityWarning, "eviction", name, logList{}, "%s %s", name, backup.EvictionError)
+		}
 		if backup.GetRestoreError() != "" {
 			b.addProblem(severityWarning, "restore", name, logList{}, "%s %s", name, backup.RestoreError)
 		}

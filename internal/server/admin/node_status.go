@@ -141,6 +141,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 		StallCause: string(hosted.StallCause), HasDamage: hosted.HasDamage,
 		LacksHistory: hosted.LacksHistory, MissingHistoryBytes: hosted.MissingHistoryBytes, RetainedBytes: hosted.RetainedBytes,
+		EvictedOffsetCount: hosted.EvictedOffsetCount,
 	}
 	for _, gap := range hosted.Gaps {
 		status.Gaps = append(status.Gaps, &weirv1.OffsetRange{Start: gap.Start, End: gap.End})

@@ -53,7 +53,7 @@ func clearPositions(status *weirv1.ReplicaStatus) {
 	status.LastIndex, status.CommitIndex, status.AppliedIndex = 0, 0, 0
 	status.FirstOffset, status.NextOffset, status.AppliedOffset, status.UploadedOffset = 0, 0, 0, 0
 	status.StoredBytes, status.CommittedBytes, status.AppliedBytes, status.StreamEndByte = 0, 0, 0, 0
-	status.BacklogBytes, status.BacklogEntries, status.RetainedBytes = 0, 0, 0
+	status.BacklogBytes, status.BacklogEntries, status.RetainedBytes, status.EvictedOffsetCount = 0, 0, 0, 0
 	status.Limits, status.Gaps = nil, nil
 }
 

@@ -55,11 +55,6 @@ func (s *State) FindFirstRecentKeyOffset() uint64 {
 	return max(s.FirstKeyOffset, s.Sequencer.FirstOffset(), s.Sequencer.RecentKeyFloor())
 }
 
-// FindFirstRequiredKeyOffset returns the offset from which the log needs its frames for their keys: those are recent, or in no key object.
-func (s *State) FindFirstRequiredKeyOffset() uint64 {
-	return min(s.FindFirstRecentKeyOffset(), s.Sequencer.FindFirstUnsavedKeyOffset())
-}
-
 // AnnotateKeys returns what LoadKeys needs of a missing range, given its part of the result. It is nil if no key is recent.
 func (s *State) AnnotateKeys(keys []sequencer.Key) *store.Annotations {
 	if !s.Sequencer.IsKeyRecent(&s.LastKey) {

@@ -56,14 +56,18 @@ func (e *Engine) GetLocalHistory(id ids.LogID) (LocalHistory, error) {
 }
 
 // PlanEviction returns the first segments of log id, up to about sizeBytes, that end at or before the committed uploadedByte
-// and that a restart does not need. The result is either local, or one missing range, or empty. It blocks on disk.
-func (e *Engine) PlanEviction(id ids.LogID, uploadedByte, sizeBytes uint64) (extent store.Extent, err error) {
+// and whose keys are neither recent nor missing in the object store. The result is either local, or one missing range, or empty. It blocks on disk.
+func (e *Engine) PlanEviction(id ids.LogID, uploadedByte, sizeBytes uint64) (extent store.Extent, isLocal bool, err error) {
 	err = e.readView(id, func(v *view) error {
 		extent = store.Extent{Start: v.extent.Start, End: v.extent.Start}
 		if !v.isUpgraded || id == ids.CatalogLog {
 			return nil
 		}
-		limit := store.Position{Byte: min(uploadedByte, v.extent.End.Byte), Offset: v.extent.End.Offset}
+		limit, err := e.findUploadedEnd(id, v, uploadedByte > v.uploadedByte)
+		if err != nil {
+			return err
+		}
+		limit.Byte = min(limit.Byte, uploadedByte, v.extent.End.Byte)
 		appliedEnd, err := v.store.FindEvictionEnd(extent.Start, limit, sizeBytes)
 		if err != nil || appliedEnd == extent.Start {
 			return err
@@ -72,22 +76,15 @@ func (e *Engine) PlanEviction(id ids.LogID, uploadedByte, sizeBytes uint64) (ext
 		if err != nil {
 			return err
 		}
-		limit = store.Position{Byte: min(appliedEnd.Byte, durable.Extent.End.Byte), Offset: findFirstKeyOffset(&durable)}
+		limit = store.Position{Byte: min(appliedEnd.Byte, durable.Extent.End.Byte), Offset: durable.FindFirstRecentKeyOffset()}
 		extent.End, err = v.store.FindEvictionEnd(extent.Start, limit, sizeBytes)
+		isLocal = len(v.store.ListMissingRanges(extent)) == 0
 		if extent.End != appliedEnd && durable.Index < v.index {
 			e.RequestCheckpoint(id)
 		}
 		return err
 	})
-	return extent, err
-}
-
-// findFirstKeyOffset returns the offset from which a restart at state loads keys from the frames.
-func findFirstKeyOffset(state *apply.State) uint64 {
-	if !state.Sequencer.IsKeyRecent(&state.LastKey) {
-		return state.Extent.End.Offset
-	}
-	return max(state.FirstKeyOffset, state.Sequencer.FirstOffset(), state.Sequencer.RecentKeyFloor())
+	return extent, isLocal, err
 }
 
 // Evict durably removes extent, a result of PlanEviction. Like a stalled trim, it writes the durable checkpoint again with a
@@ -95,9 +92,6 @@ func findFirstKeyOffset(state *apply.State) uint64 {
 func (e *Engine) Evict(ctx context.Context, id ids.LogID, extent store.Extent) error {
 	log, err := e.getLog(id)
 	if err != nil {
-		return err
-	}
-	if err := e.checkUploadEntry(log, extent.End); err != nil {
 		return err
 	}
 	if err := e.excludeCheckpoints(ctx, log); err != nil {
@@ -110,7 +104,7 @@ func (e *Engine) Evict(ctx context.Context, id ids.LogID, extent store.Extent) e
 	}
 	v := log.view.Load()
 	if v.extent.Start.Byte < extent.Start.Byte || v.extent.Start.Byte >= extent.End.Byte || !v.store.IsSegmentStart(extent.End) ||
-		!durable.Sequencer.IsUpgraded() || durable.Extent.End.Byte < extent.End.Byte || findFirstKeyOffset(&durable) < extent.End.Offset {
+		!durable.Sequencer.IsUpgraded() || durable.Extent.End.Byte < extent.End.Byte || durable.FindFirstRecentKeyOffset() < extent.End.Offset {
 		return fmt.Errorf("%w: log=%d extent=%+v", ErrStaleEviction, id, extent)
 	}
 	durable.Extent.Start = extent.End
@@ -128,17 +122,17 @@ func (e *Engine) Evict(ctx context.Context, id ids.LogID, extent store.Extent) e
 	return nil
 }
 
-// checkUploadEntry fails unless the replica's own entries show the objects up to end. Only those survive a forced recovery.
-func (e *Engine) checkUploadEntry(log *appliedLog, end store.Position) error {
-	if end.Byte <= log.view.Load().uploadedByte {
-		return nil
+// findUploadedEnd returns the Byte and the Offset up to which the replica's own entries show records and keys in objects. Only those
+// entries survive a forced recovery. It reads the unapplied ones if isStalled, because on a full disk apply may never reach them.
+func (e *Engine) findUploadedEnd(id ids.LogID, v *view, isStalled bool) (store.Position, error) {
+	if !isStalled {
+		return store.Position{Byte: v.uploadedByte, Offset: v.unsavedKeyOffset}, nil
 	}
-	// On a full disk, apply may never reach the entry.
-	replayed, err := e.replayOpenLog(log.id)
-	if err == nil && end.Byte > replayed.Sequencer.UploadedByte() {
-		err = fmt.Errorf("%w: log=%d has no durable entry of the uploads up to byte %d", ErrStaleEviction, log.id, end.Byte)
+	replayed, err := e.replayOpenLog(id)
+	if err != nil {
+		return store.Position{}, err
 	}
-	return err
+	return store.Position{Byte: replayed.Sequencer.UploadedByte(), Offset: replayed.Sequencer.FindFirstUnsavedKeyOffset()}, nil
 }
 
 // excludeCheckpoints keeps checkpoints, installs and joins of log from running until allowCheckpoints. Apply continues.

@@ -24,8 +24,8 @@ type view struct {
 	extent      store.Extent
 	recordsHash uint64
 	samples     apply.StateSamples
-	// uploadedByte is sequencer.State.UploadedByte.
-	uploadedByte uint64
+	// These are UploadedByte and FindFirstUnsavedKeyOffset of the sequencer.
+	uploadedByte, unsavedKeyOffset uint64
 	// isUpgraded means that the log has applied its upgrade entry.
 	isUpgraded bool
 }
@@ -105,7 +105,7 @@ func (l *appliedLog) publishView(source *store.Store, state *apply.State) {
 	l.view.Store(&view{
 		store: source, index: state.Index, term: state.Term, firstOffset: state.GetFirstOffset(),
 		extent: state.Extent, recordsHash: state.RecordsHash, samples: state.Samples, isUpgraded: state.Sequencer.IsUpgraded(),
-		uploadedByte: state.Sequencer.UploadedByte(),
+		uploadedByte: state.Sequencer.UploadedByte(), unsavedKeyOffset: state.Sequencer.FindFirstUnsavedKeyOffset(),
 	})
 }
 

@@ -14,6 +14,8 @@ type Status struct {
 	AppliedIndex uint64
 	// FirstOffset and NextOffset bound the log's records. The replica stores all from FirstLocalOffset on.
 	FirstOffset, FirstLocalOffset, NextOffset uint64
+	// EvictedEndOffset is the end of the records that the object store has instead, or 0.
+	EvictedEndOffset uint64
 	// StoredBytes is the size of the retained stream.
 	StoredBytes uint64
 	// MissingBytes estimates the part of it that is in ListMissingRanges. It is 0 only if there is no such range.
@@ -40,11 +42,15 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 		unappliedBytes += extent.End.Byte - extent.Start.Byte
 	}
 	local := v.store.ListLocalExtents(v.extent)
+	var evictedEndOffset uint64
+	if v.extent.Start.Offset > v.firstOffset {
+		evictedEndOffset = v.extent.Start.Offset
+	}
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
 		FirstLocalOffset: max(v.firstOffset, local[len(local)-1].Start.Offset), MissingBytes: v.countMissingBytes(),
 		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
-		HasDamage: len(v.listDamage()) > 0,
+		HasDamage: len(v.listDamage()) > 0, EvictedEndOffset: evictedEndOffset,
 	}, nil
 }
 

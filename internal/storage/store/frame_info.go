@@ -1,14 +1,19 @@
 package store
 
-import "math"
+import (
+	"math"
+
+	"github.com/saltmarsh/weir/internal/record"
+)
 
 // FrameInfo describes a verified frame to code outside the store.
 type FrameInfo struct {
 	Start, End Position
 	// FirstOffset is that of the frame's first record. It exceeds Start.Offset after a gap.
 	FirstOffset uint64
-	// Annotation aliases the frame.
+	// Annotation and Batch alias the frame.
 	Annotation []byte
+	Batch      record.Batch
 	// Progress is zero if IsVersion1.
 	Progress           Progress
 	IsVersion1         bool
@@ -25,7 +30,7 @@ func (c Chunk) VisitFrames(visit func(FrameInfo) bool) (end Position, err error)
 			return true
 		}
 		info := FrameInfo{
-			Start: start, End: f.end(start), FirstOffset: f.offset(), Annotation: f.annotation(), Progress: f.progress(),
+			Start: start, End: f.end(start), FirstOffset: f.offset(), Annotation: f.annotation(), Batch: f.batch(), Progress: f.progress(),
 			IsVersion1: f.isVersion1(), HasRecords: f.hasRecords(), IsSeal: f.kind() == kindSeal,
 		}
 		if !info.HasRecords {

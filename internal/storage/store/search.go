@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/manifest"
 )
@@ -234,14 +233,7 @@ func (v view) scanEventTime(from Position, endByte uint64, eventTime int64, firs
 	canSkip := func(h hole) bool { return !h.hasRecordsFrom(firstOffset) }
 	var recordErr error
 	_, err = v.scanAroundHoles(from, endByte, canSkip, func(_ Position, f frame) bool {
-		batch := f.batch()
-		if batch.EndOffset() <= firstOffset || batch.Summarize(func(uint32) {}) < eventTime {
-			return true
-		}
-		recordErr = f.explainDecodingError(batch.VisitRecords(func(current *record.Stored) bool {
-			offset, found = current.Offset, current.Offset >= firstOffset && current.EventTime() >= eventTime
-			return !found
-		}))
+		offset, found, recordErr = f.findEventTime(eventTime, firstOffset)
 		return !found && recordErr == nil
 	})
 	return offset, found, errors.Join(recordErr, err)

@@ -58,7 +58,7 @@ func (s *scenario) lendReplica() {
 
 // startCopyChecks checks the disks of the members until the returned function is called.
 func (s *scenario) startCopyChecks(log ids.LogID) (stop func()) {
-	checker := &copyChecker{log: log, nodes: slices.Clone(s.members), holders: map[tailReplica][]*virtual.Node{}}
+	checker := &copyChecker{log: log, isUploaded: func(offset uint64) bool { return s.isUploaded(log, offset) }, nodes: slices.Clone(s.members), holders: map[tailReplica][]*virtual.Node{}}
 	ctx, cancel := context.WithCancel(s.t.Context())
 	result := make(chan error)
 	go func() {
@@ -111,6 +111,8 @@ type tailReplica struct {
 type copyChecker struct {
 	log   ids.LogID
 	nodes []*virtual.Node
+	// isUploaded reports whether a segment object has a record, which H1 and H3 accept in place of replicas.
+	isUploaded func(offset uint64) bool
 	// holders has the members that had the first record while a tailReplica voted.
 	holders        map[tailReplica][]*virtual.Node
 	tailCheckCount int
@@ -137,7 +139,8 @@ func (c *copyChecker) checkCopies() error {
 	for _, voter := range configuration.Voters {
 		layout := layouts[hosts[voter]]
 		for _, missing := range layout.missing {
-			if !configuration.LeaveJoint().HasQuorum(func(id ids.ReplicaID) bool { return !layouts[hosts[id]].isMissing(missing.start) }) {
+			hasStart := func(id ids.ReplicaID) bool { return !layouts[hosts[id]].isMissing(missing.start) }
+			if !configuration.LeaveJoint().HasQuorum(hasStart) && !c.isUploaded(missing.start) {
 				return fmt.Errorf("H1, H2: offset=%d is missing on a majority of voters=%v", missing.start, configuration.Voters)
 			}
 		}
@@ -149,7 +152,7 @@ func (c *copyChecker) checkCopies() error {
 			return node != nil && layouts[node].firstOffset <= tail.firstOffset && !layouts[node].isMissing(tail.firstOffset)
 		}
 		for _, holder := range former[tail] {
-			if !hasRecord(holder) {
+			if !hasRecord(holder) && !c.isUploaded(tail.firstOffset) {
 				return fmt.Errorf("H3: %s has deleted offset=%d, which voter=%v lacks", holder.Name, tail.firstOffset, voter)
 			}
 		}

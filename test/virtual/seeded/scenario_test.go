@@ -31,6 +31,8 @@ type scenario struct {
 	logs      []*logState
 	// upgrade is nil in a run that starts at ids.MaxClusterVersion.
 	upgrade *upgradePlan
+	// hasEvictions means that the nodes have a backup, and may evict.
+	hasEvictions bool
 	// isArchived has the records of all archives that have been exported.
 	isArchived map[history.ID]bool
 
@@ -53,6 +55,7 @@ func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand, plan *upgr
 	s := &scenario{
 		Cluster: c, t: t, random: random, upgrade: plan, startTime: time.Now().Truncate(time.Hour),
 		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{}, isArchived: map[history.ID]bool{},
+		hasEvictions: c.ObjectStore != nil && c.Nodes[0].Settings.Eviction.IsEnabled,
 	}
 	for index := range uint32(logCount) {
 		log := &logState{

@@ -167,6 +167,7 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 			// Each change of the leader then changes the segment size too.
 			settings.SegmentBytes = 64*config.KiB + config.ByteSize(settings.Name[len(settings.Name)-1])
 		}
+		settings.Eviction = drawEviction(seed, settings.Name)
 		settings.RepairAfter = repairAfter
 		settings.BacklogLimitEntries = backlogLimitEntries
 	}

@@ -1,0 +1,99 @@
+package objectsource
+
+// This file checks that objects have a range, before a replica relies on them (H4). It asks the store, and no cache.
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// CheckFrames reads extent from the objects of locations, and fails unless their hash chain leads from its start to its end. It
+// returns the position that it has reached.
+func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent store.Extent) (reached store.Position, err error) {
+	for reached = extent.Start; reached.Byte < extent.End.Byte; {
+		if err := s.objectReads.Acquire(ctx, 1); err != nil {
+			return reached, err
+		}
+		err = s.useLocations(locations, func(objects stream) error {
+			chunk, err := objects.readObject(ctx, reached, extent.End.Byte)
+			if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End {
+				err = fmt.Errorf("%w: the objects of log_id=%d end at %+v, expected %+v", store.ErrDiverged, objects.Log, chunk.End, extent.End)
+			} else if err == nil {
+				reached = chunk.End
+			}
+			return err
+		})
+		s.objectReads.Release(1)
+		if err != nil {
+			return reached, err
+		}
+	}
+	return reached, nil
+}
+
+// FindRetainedStart returns the start of an object that has the first retained record.
+func (s *Source) FindRetainedStart(ctx context.Context, locations []Location) (start store.Position, err error) {
+	err = s.useLocations(locations, func(objects stream) error {
+		start, err = objects.findObjectStart(ctx, atOffset(objects.FirstOffset))
+		return err
+	})
+	return start, err
+}
+
+// FindGap lists the objects of locations, and returns the first stream byte from startByte on that none has, or endByte.
+func (s *Source) FindGap(ctx context.Context, locations []Location, startByte, endByte uint64) (uint64, error) {
+	for previousByte := endByte; startByte < endByte && startByte != previousByte; {
+		previousByte = startByte
+		for _, location := range locations {
+			if startByte >= min(endByte, location.EndByte) {
+				continue
+			}
+			ranges, err := stream{s, location}.listAround(ctx, func(r bucket.Range) bool { return r.End.Byte > startByte })
+			if err != nil {
+				return startByte, err
+			}
+			for _, r := range ranges {
+				if r.Start.Byte <= startByte {
+					startByte = max(startByte, min(r.End.Byte, location.EndByte))
+				}
+			}
+		}
+	}
+	return min(startByte, endByte), nil
+}
+
+// CheckListing is CheckFrames for a range of any length. It finds the objects of the retained records in a listing, and reads only
+// the last block. Their uploader has read the others back.
+func (s *Source) CheckListing(ctx context.Context, locations []Location, extent store.Extent) error {
+	start := extent.Start
+	if len(locations) > 0 && start.Offset < locations[0].FirstOffset {
+		var err error
+		start, err = s.FindRetainedStart(ctx, locations)
+		if err != nil {
+			return err
+		}
+	}
+	gapByte, err := s.FindGap(ctx, locations, start.Byte, extent.End.Byte)
+	if err != nil {
+		return err
+	} else if gapByte < extent.End.Byte {
+		return fmt.Errorf("%w: no object has stream byte %d", bucket.ErrGap, gapByte)
+	}
+	last := atByte(extent.End.Byte - 1)
+	err = s.useLocations(locations, func(objects stream) error {
+		return objects.useCopy(ctx, last, func(r bucket.Range, _ listing) error {
+			x, err := objects.loadIndex(ctx, r)
+			if err == nil {
+				extent.Start = x.GetExtent(findBlock(x, last)).Start
+			}
+			return err
+		})
+	})
+	if err == nil {
+		_, err = s.CheckFrames(ctx, locations, extent)
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package backup
+
+// This file tells a node where the objects of its logs are, so that it can answer for the records that it does not store.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+var errNoObjectStore = errors.New("the node has no object store")
+
+// EvictionPolicy says how much of the uploaded history a node keeps. The zero value keeps all.
+type EvictionPolicy struct {
+	IsEnabled bool
+	// LocalHistoryBytes is negative for the default, which derives from the disk.
+	LocalHistoryBytes int64
+	// SegmentBytes is the size at which the node's logs seal a segment.
+	SegmentBytes uint64
+}
+
+// Tiering implements node.ObjectSource. It exists before its node, and answers once Service.ConnectTiering has been called.
+type Tiering struct {
+	*objectsource.Source
+	policy  EvictionPolicy
+	service atomic.Pointer[Service]
+	// fillTime is until when missing ranges are filled without asking the store, in Unix nanoseconds.
+	fillTime      atomic.Int64
+	replacedBytes atomic.Uint64
+}
+
+// NewTiering returns the Tiering of a node that has memoryLimit.
+func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
+	t := &Tiering{policy: policy}
+	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
+	return t
+}
+
+// ConnectTiering precedes Run.
+func (s *Service) ConnectTiering(tiering *Tiering) {
+	s.tiering = tiering
+	if tiering.policy.IsEnabled {
+		s.progress.segmentLimitBytes = tiering.policy.SegmentBytes
+	}
+	tiering.service.Store(s)
+}
+
+// listLocations returns the objects that have records of log, by the committed entries of the local replica.
+func (t *Tiering) listLocations(ctx context.Context, log ids.LogID) ([]objectsource.Location, error) {
+	s := t.service.Load()
+	if s == nil || s.member.Node() == nil {
+		return nil, errNoObjectStore
+	}
+	return s.listOwnLocations(ctx, s.member.Node(), log)
+}
+
+// listOwnLocations returns those in the cluster's own backup. Only they permit an eviction, because no other cluster deletes them.
+func (s *Service) listOwnLocations(ctx context.Context, local *node.Node, log ids.LogID) (locations []objectsource.Location, err error) {
+	target, err := s.getReadableBucket(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var histories []sequencer.UploadedHistory
+	var firstOffset uint64
+	err = local.InspectReplica(ctx, log, false, func(r *replica.Replica) {
+		histories, firstOffset = r.ListUploadedHistories(), r.Position().FirstOffset
+	})
+	if err != nil {
+		return nil, fmt.Errorf("find the uploads of log_id=%d: %v", log, err) //nolint:errorlint // Its code is not that of the caller's read.
+	}
+	for _, history := range histories {
+		locations = append(locations, objectsource.Location{
+			Bucket: target, Log: log, History: bucket.History{Generation: history.Generation, Nonce: history.Nonce},
+			EndByte: history.EndByte, EndOffset: history.EndOffset, FirstOffset: firstOffset,
+		})
+	}
+	return locations, nil
+}
+
+// getReadableBucket does not wait for the check of the store, which a full one would fail. Each object proves its own cluster.
+func (s *Service) getReadableBucket(ctx context.Context) (*bucket.Bucket, error) {
+	if target := s.bucket.Load(); target != nil {
+		return target, nil
+	}
+	state := s.member.Catalog()
+	if s.stores.URL == "" || state.ObjectStore == "" {
+		return nil, errNoObjectStore
+	}
+	objects, err := s.getStore(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	return bucket.New(objects, s.stores.getEnvelopeOptions(), state.ClusterID), nil
+}
+
+// MayEvict implements node.ObjectSource.
+func (t *Tiering) MayEvict(log ids.LogID) bool {
+	s := t.service.Load()
+	return s != nil && s.member.Catalog().ObjectStore != "" && mayEvict(s.member.Catalog().Log(log))
+}
+
+// describeEvictionFailure returns weirv1.NodeBackupStatus.EvictionError.
+func (s *Service) describeEvictionFailure(local *node.Node) string {
+	cause := s.failures.describeFirst(jobCheck, jobCheck)
+	if s.stores.URL == "" {
+		cause = errNoObjectStore.Error()
+	}
+	if cause == "" || local == nil {
+		return s.failures.describeFirst(jobEviction, jobEviction)
+	}
+	for log := range local.IterateLogs {
+		if history, err := local.GetLocalHistory(log); err == nil && history.HasEvictedRecords() {
+			return "may be unable to read the records that only the object store has: " + cause
+		}
+	}
+	return ""
+}
+
+// findUploadedByte returns how far locations reach.
+func findUploadedByte(locations []objectsource.Location) uint64 {
+	if len(locations) == 0 {
+		return 0
+	}
+	return slices.MaxFunc(locations, func(a, b objectsource.Location) int { return cmp.Compare(a.EndByte, b.EndByte) }).EndByte
+}
+
+// VerifyPrefix reads the retained records of log before end from the objects, and fails unless their hash chain reaches it.
+func (t *Tiering) VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error {
+	locations, err := t.listLocations(ctx, log)
+	if err != nil || (len(locations) > 0 && locations[0].FirstOffset >= end.Offset) {
+		return err
+	}
+	start, err := t.FindRetainedStart(ctx, locations)
+	if err == nil {
+		_, err = t.CheckFrames(ctx, locations, store.Extent{Start: start, End: end})
+	}
+	return err
+}
