@@ -64,8 +64,8 @@ func TestRevertedRetentionRemovesNothingOnAFullDisk(t *testing.T) {
 		f.appendLargeValue(t)
 		f.setDisksFull(true)
 		// No node can save either change, and the second restores the settings of the saved catalog.
-		require.ErrorContains(t, f.trySetRetention(retention), "the change is recorded")
-		require.ErrorContains(t, f.trySetRetention(0), "the change is recorded")
+		require.NoError(t, f.trySetRetention(retention))
+		require.NoError(t, f.trySetRetention(0))
 		time.Sleep(retention)
 		f.setDisksFull(false)
 		f.requireValues(testLog, "shared", strings.Repeat("x", largeValueBytes))
