@@ -221,3 +221,14 @@ None of these is fixed, and no cause is proven:
 - A node logs "peer suspected" for each former peer after a move, which hides real suspicions.
 
 The code that judges nodes and moves leaders had 1,308 lines without comments at 2779beb, and 1,671 at dd369c1.
+
+## A leader that sends but no longer receives
+
+`TestSilentLeaderCostsAtMost400Milliseconds/no_ingress` failed in 1 or 2 runs of 150, at up to 410 ms. The leader's last new echo leaves up to 100 ms after the fault,
+a step sees it up to 50 ms later, and the step that finds 200 ms of silence comes up to 50 ms late. That is 400 ms before the election.
+
+| Option | Result |
+|---|---|
+| Date an echo by the probe that it answers | Not built: a healthy peer's silence would reach 250 ms |
+| Run a step exactly at every peer's limit | Not built: a paused process would count as failed 25 ms earlier on average, on machines that already pause |
+| The same, only for a peer whose bytes still arrive | Chosen. 300 runs: median 301 ms, at most 372 ms |

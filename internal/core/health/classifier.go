@@ -76,6 +76,8 @@ type Observation struct {
 	RemoteZone string
 	// Silence is how long the peer has not answered.
 	Silence time.Duration
+	// IsSending says that bytes have arrived from the peer during its Silence.
+	IsSending bool
 
 	// distance is the part of a round trip that is no sign of a fault. Classify sets it.
 	distance time.Duration
@@ -169,13 +171,29 @@ func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []
 }
 
 func (c *Classifier) hasFailed(local *Report, peer *Observation) bool {
-	usualDelay := failureRatio * c.responseTime
 	// The peer is giving up its leaderships, but an election is faster than its transfers.
-	isTransferSlow := peer.RoundTrip-peer.distance >= max(failureDelay/handoverRoundTrips, usualDelay) ||
+	isTransferSlow := peer.RoundTrip-peer.distance >= max(failureDelay/handoverRoundTrips, failureRatio*c.responseTime) ||
 		peer.Report.PacketLossPercent > 0
 	if peer.Report.Cause == CauseNetwork && isTransferSlow {
 		return true
 	}
+	return peer.getResponseTime() >= c.computeResponseLimit(local, peer)
+}
+
+// LimitDelay returns delay, or less if a peer that sends without answering reaches its limit earlier. The last answer of
+// such a peer can follow its fault by a whole heartbeat interval, so its verdict should not also wait for a regular call.
+// local and peers are those of the last call of Classify.
+func (c *Classifier) LimitDelay(delay time.Duration, local Report, peers []Observation) time.Duration {
+	for i := range peers {
+		if remaining := c.computeResponseLimit(&local, &peers[i]) - peers[i].Silence; peers[i].IsSending && remaining > 0 {
+			delay = min(delay, remaining)
+		}
+	}
+	return delay
+}
+
+// computeResponseLimit returns the response time from which peer has failed.
+func (c *Classifier) computeResponseLimit(local *Report, peer *Observation) time.Duration {
 	allowedDelay := failureDelay
 	// A starved node pauses now and then, and so would its successor. That explains no lasting delay.
 	isPauseCommon := local.IsStarved && peer.Report.IsStarved && peer.MinRoundTrip-peer.distance < failureDelay
@@ -183,7 +201,7 @@ func (c *Classifier) hasFailed(local *Report, peer *Observation) bool {
 		allowedDelay = overloadDelay
 	}
 	// Elections would add to the work of a peer whose event loop is busy.
-	return peer.getResponseTime() >= max(allowedDelay, usualDelay)+peer.Report.QueueDelay
+	return max(allowedDelay, failureRatio*c.responseTime) + peer.Report.QueueDelay
 }
 
 // isOverloadShared reports whether the node and half of its peers refuse appends. Its queues are then the effect of the

@@ -108,3 +108,19 @@ func TestVerdictOnAPeer(t *testing.T) {
 		require.Equal(t, test.expected, table.Find(2).State, name)
 	}
 }
+
+func TestOnlyAPeerThatSendsWithoutAnsweringShortensTheDelay(t *testing.T) {
+	const regularDelay = 50 * time.Millisecond
+	for _, test := range []struct {
+		peer     Observation
+		expected time.Duration
+	}{
+		{Observation{Silence: 190 * time.Millisecond, IsSending: true}, 10 * time.Millisecond},
+		{Observation{Silence: 100 * time.Millisecond, IsSending: true}, regularDelay},
+		{Observation{Silence: failureDelay, IsSending: true}, regularDelay},
+		{Observation{Silence: 190 * time.Millisecond}, regularDelay},
+	} {
+		var classifier Classifier
+		require.Equal(t, test.expected, classifier.LimitDelay(regularDelay, Report{}, []Observation{test.peer}), "%+v", test.peer)
+	}
+}

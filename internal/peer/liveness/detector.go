@@ -136,13 +136,15 @@ func (d *detector) appendObservations(observations []health.Observation) []healt
 		if p.status.IsSuspected() {
 			continue
 		}
-		answeredAt := max(p.received[transport.LaneControl].changedAt, p.received[transport.LaneReplication].changedAt)
+		receivedAt := max(p.received[transport.LaneControl].changedAt, p.received[transport.LaneReplication].changedAt)
+		answeredAt := receivedAt
 		if p.probeEcho.value != 0 && p.observation.HasVerdict {
 			// Bytes can arrive from a peer that receives nothing, or whose answers wait in a growing queue.
 			echoedAt := max(p.echoed[transport.LaneControl].changedAt, p.probeEcho.changedAt)
 			answeredAt = min(answeredAt, echoedAt, p.probeEcho.changedAt+d.timing.Interval)
 		}
 		p.observation.Silence = d.runningTime - answeredAt
+		p.observation.IsSending = receivedAt > answeredAt
 		observations = append(observations, p.observation)
 	}
 	return observations

@@ -106,10 +106,10 @@ func (m *Monitor) run(ctx context.Context) {
 	}
 	for previous := time.Now(); ; {
 		now := time.Now()
-		m.runStep(now.Sub(previous))
+		delay := m.runStep(now.Sub(previous))
 		previous = now
 		select {
-		case <-time.After(m.config.Timing.drawStepDelay()):
+		case <-time.After(delay):
 		case <-m.config.Transport.Refusals():
 		case <-ctx.Done():
 			return
@@ -118,7 +118,8 @@ func (m *Monitor) run(ctx context.Context) {
 }
 
 // runStep judges the peers, and sends on one lane. The lanes take turns, which halves the silence of an idle peer.
-func (m *Monitor) runStep(elapsed time.Duration) {
+// runStep returns the time until the next step.
+func (m *Monitor) runStep(elapsed time.Duration) time.Duration {
 	startTime := m.detector.runningTime
 	m.detector.advanceTime(elapsed)
 	local := m.config.LocalHealth()
@@ -136,6 +137,7 @@ func (m *Monitor) runStep(elapsed time.Duration) {
 		m.sendHeartbeat(sample, table[m.config.Node])
 	}
 	m.lane = (m.lane + 1) % transport.LaneCount
+	return m.classifier.LimitDelay(m.config.Timing.drawStepDelay(), local, m.observations)
 }
 
 func (m *Monitor) findRemoteZones() {
