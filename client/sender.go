@@ -25,13 +25,16 @@ const maxInlineBytes = 16 << 10
 // overloaded, the time between a session's writes doubles within these bounds, and the appends share messages.
 const minOverloadInterval, maxOverloadInterval = 25 * time.Millisecond, 400 * time.Millisecond
 
+// recoveryDivisor shortens that time at each other response. A slow publisher gets only a few of those in a second.
+const recoveryDivisor = 4
+
 // adjustOverloadInterval needs the mutex.
 func (s *session) adjustOverloadInterval(isOverloaded bool) {
 	switch {
 	case isOverloaded:
 		s.overloadInterval = min(max(2*s.overloadInterval, minOverloadInterval), maxOverloadInterval)
-	case s.overloadInterval > minOverloadInterval:
-		s.overloadInterval /= 2
+	case s.overloadInterval >= recoveryDivisor*minOverloadInterval:
+		s.overloadInterval /= recoveryDivisor
 	default:
 		s.overloadInterval = 0
 	}

@@ -22,7 +22,7 @@ import (
 // options holds the flags.
 type options struct {
 	binary, generatorBinary, dataDirectory string
-	generatorFlags                         string
+	generatorFlags, protocol               string
 	basePort                               int
 	// nodeCores and generatorCores have one CPU list of taskset per process.
 	nodeCores, generatorCores []string
@@ -43,10 +43,11 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.generatorBinary, "generator-binary", "", "the weir `program` of the publishers; the default is -binary")
 	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "existing `directory` on the disk to use")
 	flag.StringVar(&o.generatorFlags, "generator-flags", "", "more `flags` of weir bench, separated by spaces")
-	flag.IntVar(&o.basePort, "base-port", 0, "first port; each node takes three, and 0 selects free ones")
+	flag.StringVar(&o.protocol, "protocol", "stream", "that of weir bench: stream, grpc, http or kafka")
+	flag.IntVar(&o.basePort, "base-port", 0, "first port; each node takes up to four, and 0 selects free ones")
 	nodeCores := flag.String("node-cores", "0 1 2 3 4 5", "one CPU list per node, separated by spaces")
 	generatorCores := flag.String("generator-cores", "8-11 12-15 16-19 20-23 24-27 28-31", "one CPU list per generator")
-	flag.IntVar(&o.publisherCount, "publishers", 3000, "number of Go clients")
+	flag.IntVar(&o.publisherCount, "publishers", 3000, "number of clients")
 	flag.IntVar(&o.logCount, "logs", 200, "number of logs")
 	flag.IntVar(&o.logsPerPublisher, "logs-per-publisher", 0, "size of each publisher's sample of logs; 0 is all")
 	flag.IntVar(&o.rate, "rate", 9000, "appends per second; with -fault ramp, the first rate and the increment")

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -51,8 +52,12 @@ func printSeries[Element any](title string, elements []Element, getValue func(El
 }
 
 func (t *trial) printReport(result *loadgen.Result, usage []nodeUsage) {
+	// A ramp that has stopped leaves seconds without load.
+	result.Seconds = slices.DeleteFunc(result.Seconds, func(second loadgen.Interval) bool { return second.Offered == 0 })
 	usage = usage[:min(len(usage), len(result.Seconds))]
 	printSeries("missed per second", result.Seconds, func(second loadgen.Interval) int { return int(second.CountMissed()) })
+	printSeries("of those, busy", result.Seconds, func(second loadgen.Interval) int { return int(second.Busy) })
+	printSeries("p50 ms", result.Seconds, func(second loadgen.Interval) int { return int(second.P50Ms) })
 	printSeries("p99 ms", result.Seconds, func(second loadgen.Interval) int { return int(second.P99Ms) })
 	printSeries("n1 CPU %", usage, func(sample nodeUsage) int { return sample.cpuPercent })
 	var peak nodeUsage
@@ -67,6 +72,9 @@ func (t *trial) printReport(result *loadgen.Result, usage []nodeUsage) {
 		fmt.Printf("%d/s for %.0f s: goodput %.0f/s, missed %d, p50 %.1f ms, p99 %.1f ms, max %.0f ms\n",
 			step.Rate, step.DurationSeconds, float64(step.Acknowledged)/step.DurationSeconds, step.CountMissed(),
 			step.P50Ms, step.P99Ms, step.MaxMs)
+	}
+	if reads := result.Reads; reads != nil {
+		fmt.Printf("reads: %d of %d missed, p99 %.1f ms\n", reads.CountMissed(), reads.Offered, reads.P99Ms)
 	}
 	fmt.Printf("fault=%s zone=%t publishers=%d: %d of %d missed; verify %+v; n1 peak %d MiB, %d descriptors; "+
 		"generators %.0f CPU s, lag %.0f ms; steal %.1f%%; first error %.200q\n",

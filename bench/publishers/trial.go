@@ -26,6 +26,7 @@ const (
 	rampStopLatency  = 200 * time.Millisecond
 	// warmingRatePerNode is a rate at which any node takes the first appends of warm publishers.
 	warmingRatePerNode = 3000
+	kafkaProtocol      = "kafka"
 )
 
 // trial is one run on a new cluster.
@@ -43,7 +44,8 @@ func runTrial(ctx context.Context, o *options) error {
 	defer os.RemoveAll(directory)
 	cluster, err := devcluster.Start(ctx, devcluster.Options{
 		Binary: o.binary, Directory: directory, NodeCount: len(o.nodeCores), BasePort: o.basePort,
-		Zones: []string{"a", "b", "c"}, Secure: true, NodeArguments: []string{"--fault-injection"},
+		Zones: []string{"a", "b", "c"}, Secure: true, Kafka: o.protocol == kafkaProtocol,
+		NodeArguments: []string{"--fault-injection"},
 		CommandPrefix: func(index int) []string { return []string{"taskset", "--cpu-list", o.nodeCores[index]} },
 	})
 	if err != nil {
@@ -101,9 +103,12 @@ func (t *trial) listLoadArguments(generatorIndex int) []string {
 	generatorCount := len(t.generatorCores)
 	rate := t.rate / generatorCount
 	arguments := []string{
-		"--idempotency-keys", "--verify", "--histograms", "--start-at=" + t.startTime.Format(time.RFC3339),
+		"--verify", "--histograms", "--start-at=" + t.startTime.Format(time.RFC3339),
 		"--publisher-clients=" + strconv.Itoa(t.publisherCount/generatorCount),
 		"--generator-count=" + strconv.Itoa(generatorCount), "--generator-index=" + strconv.Itoa(generatorIndex),
+	}
+	if t.protocol != kafkaProtocol {
+		arguments = append(arguments, "--idempotency-keys")
 	}
 	if !t.isWarm {
 		arguments = append(arguments, "--cold", "--logs-per-publisher="+strconv.Itoa(t.logsPerPublisher))
@@ -141,6 +146,10 @@ func (t *trial) newCommand(ctx context.Context, generatorIndex int, arguments ..
 // runGenerator fails if the verification does.
 func (t *trial) runGenerator(ctx context.Context, index int, arguments ...string) (*loadgen.Result, error) {
 	arguments = append([]string{t.generatorBinary, "bench", "--json", "--logs=" + strconv.Itoa(t.logCount)}, arguments...)
+	arguments = append(arguments, "--protocol="+t.protocol)
+	if t.protocol == kafkaProtocol {
+		arguments = append(arguments, "--servers="+strings.Join(t.cluster.KafkaAddresses(), ","))
+	}
 	command := t.newCommand(ctx, index, arguments...)
 	var diagnostics strings.Builder
 	command.Stderr = &diagnostics

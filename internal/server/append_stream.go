@@ -531,7 +531,8 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	if localNode != nil {
 		setBatchPeriod(&storage.response, localNode, now)
 	}
-	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (localNode != nil && localNode.IsOverloaded())
+	// The client of an entry node writes less often while the flag is set, which saves only CPU time.
+	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (!a.isEntry && localNode != nil && localNode.IsOverloaded())
 	a.hasResponded.Store(true)
 	return storage
 }

@@ -4,6 +4,8 @@ package server
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,24 +30,42 @@ var callCosts = map[string]time.Duration{
 // on two nodes, and reads gain nothing from batches.
 const maxReadQueueDelay = 250 * time.Millisecond
 
-var errNoCPU = newBusyError("the node is overloaded, and had no CPU time for the call")
+var (
+	errNoCPU = newBusyError("the node is overloaded, and had no CPU time for the call")
+	// errNoCPUStatus is errNoCPU with its detail already encoded.
+	errNoCPUStatus = errNoCPU.GRPCStatus().Err()
+)
 
-// checkQueueDelay refuses a late gRPC call by its headers, before it has a goroutine.
+// checkQueueDelay refuses a late call by its headers, before its request is decoded. A gRPC call has no goroutine yet.
 func checkQueueDelay(fullMethodName string, call *connlimit.Call) error {
 	_, isRead := callCosts[fullMethodName]
 	isAppend := fullMethodName == weirv1.LogService_Append_FullMethodName
+	if isAppend {
+		call.RecordAppend()
+	}
 	if (isRead && call.QueueDelay() >= maxReadQueueDelay) || (isAppend && call.QueueDelay() >= admission.MaxQueueDelay) {
-		return errNoCPU
+		return errNoCPUStatus
 	}
 	return nil
+}
+
+// refuseLateAppends is checkQueueDelay for the HTTP route of appends.
+func refuseLateAppends(next http.Handler) http.Handler {
+	refusal := encodeRefusal(errNoCPU)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		isAppend := request.Method == http.MethodPost && strings.HasPrefix(request.URL.Path, "/v1/logs/") &&
+			strings.HasSuffix(request.URL.Path, "/records")
+		if isAppend && checkQueueDelay(weirv1.LogService_Append_FullMethodName, connlimit.FindCall(request.Context())) != nil {
+			refusal.ServeHTTP(writer, request)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // scheduleCall returns once the handler of an authorized call may run, or a BUSY error.
 func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) error {
 	call := connlimit.FindCall(ctx)
-	if fullMethodName == weirv1.LogService_Append_FullMethodName {
-		call.RecordAppend()
-	}
 	cost, isScheduled := callCosts[fullMethodName]
 	if !isScheduled {
 		return nil

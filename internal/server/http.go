@@ -48,7 +48,7 @@ func (s *Server) ListHTTPPatterns() []string { return slices.Sorted(maps.Keys(s.
 // newHTTPRoutes returns the handlers by pattern. A route needs admin rights unless package security lists it.
 func (s *Server) newHTTPRoutes() map[string]http.Handler {
 	return map[string]http.Handler{
-		"/v1/": s.newGateway(),
+		"/v1/": refuseLateAppends(s.newGateway()),
 		"GET /openapi.json": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", "application/json")
 			_, _ = writer.Write(weirv1.OpenAPI)

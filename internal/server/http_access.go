@@ -47,17 +47,22 @@ func (s *Server) admitRequests(pattern string, next http.Handler) http.Handler {
 }
 
 // writeRefusal answers a request that does not reach its handler.
-func writeRefusal(writer http.ResponseWriter, err error) {
-	setRetryAfter(writer, err)
+func writeRefusal(writer http.ResponseWriter, err error) { encodeRefusal(err).ServeHTTP(writer, nil) }
+
+// encodeRefusal returns a handler that answers any request with err.
+func encodeRefusal(err error) http.Handler {
 	refusal := status.Convert(err)
 	body, _ := protojson.Marshal(refusal.Proto()) // The detail's type is linked in, so this cannot fail.
 	statusCode := runtime.HTTPStatusFromCode(refusal.Code())
-	if statusCode == http.StatusUnauthorized {
-		writer.Header().Set("WWW-Authenticate", `Bearer realm="weir"`)
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body)
+	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		setRetryAfter(writer, err)
+		if statusCode == http.StatusUnauthorized {
+			writer.Header().Set("WWW-Authenticate", `Bearer realm="weir"`)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(statusCode)
+		_, _ = writer.Write(body)
+	})
 }
 
 // requireCleanPath refuses a path that http.ServeMux would redirect, with its method, to another resource.

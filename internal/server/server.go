@@ -194,8 +194,9 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	grpcLimiter := s.limitListener(ctx, grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
 		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.calls.computeMaxCalls())
 	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
-	httpListener = s.limitListener(ctx, httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections), 0,
+	httpLimiter := s.limitListener(ctx, httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections), 0,
 		s.calls.computeMaxHTTPCalls())
+	httpLimiter.ShedsCalls = true
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
 		HTTP2:             &http2Limits,
@@ -221,7 +222,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		})
 	}
 	group.Go(func() error {
-		if err := serveHTTP(httpListener); !errors.Is(err, http.ErrServerClosed) {
+		if err := serveHTTP(httpLimiter); !errors.Is(err, http.ErrServerClosed) {
 			return fmt.Errorf("serve HTTP: %w", err)
 		}
 		return nil

@@ -55,10 +55,12 @@ type Listener struct {
 	// MaxCalls, unless zero, is the number of calls that need no charge.
 	MaxCalls int64
 	// CPU, unless nil, grants the time to accept and to read the connections. HasTLS means that each has a handshake.
-	CPU      *cpusched.Scheduler
-	HasTLS   bool
-	logger   *slog.Logger
-	warnings rate.Sometimes
+	CPU    *cpusched.Scheduler
+	HasTLS bool
+	// ShedsCalls selects cpusched.Shed for the connections of publishers.
+	ShedsCalls bool
+	logger     *slog.Logger
+	warnings   rate.Sometimes
 
 	leases receiveLeases
 	// heldBytes is the sum over the admitted connections, and anonymousBytes that over the others.

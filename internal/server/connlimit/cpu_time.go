@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/server/cpusched"
 )
 
@@ -19,6 +20,8 @@ const (
 	readCost      = 30 * time.Microsecond
 	costPerKiB    = 2 * time.Microsecond
 	callCost      = 30 * time.Microsecond
+	// lateCallCost is that of a call that is refused for its QueueDelay.
+	lateCallCost = 5 * time.Microsecond
 )
 
 const (
@@ -27,8 +30,6 @@ const (
 	acceptsPerGrant = 16
 	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
 	maxHandshakeWait = 2500 * time.Millisecond
-	// maxTimelyWait leaves a request time for its commit before admission.MaxQueueDelay would refuse the next one.
-	maxTimelyWait = 500 * time.Millisecond
 	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
 	maxReadStreak = 8
 	// readsPerAppend extends that streak after an append, because the next one would wait in the socket behind the reads.
@@ -79,7 +80,11 @@ func (c *Connection) RecordAppend() {
 // ChargeCall charges the connection for receiving and answering one call or request.
 func (c *Connection) ChargeCall() {
 	c.cpu.readStreak.Add(1)
-	c.cpu.unpaidCost.Add(int64(callCost))
+	cost := callCost
+	if c.QueueDelay() >= admission.MaxQueueDelay {
+		cost = lateCallCost
+	}
+	c.cpu.unpaidCost.Add(int64(cost))
 }
 
 // QueueDelay returns the least time for which the bytes that were read last have waited for the CPU. c may be nil.
@@ -129,7 +134,7 @@ func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
 func (c *Connection) describeWork() cpusched.Work {
 	work := cpusched.Work{
 		Class: cpusched.Append, Cost: max(time.Duration(c.cpu.unpaidCost.Swap(0)), readCost),
-		Policy: cpusched.Defer, MaxWait: maxTimelyWait,
+		Policy: cpusched.Defer, MaxWait: admission.MaxQueueDelay - c.cpu.backlogWait,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -142,6 +147,10 @@ func (c *Connection) describeWork() cpusched.Work {
 		work.Class, work.Tenant = cpusched.Connect, startedTenant
 	case c.cpu.readStreak.Load() > maxReadStreak:
 		work.Class = cpusched.Read
+	case c.isOfNode:
+		work.Class, work.Policy = cpusched.Forwarded, cpusched.Wait
+	case c.limiter.ShedsCalls:
+		work.Policy = cpusched.Shed
 	}
 	return work
 }

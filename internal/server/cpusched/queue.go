@@ -1,24 +1,26 @@
 package cpusched
 
 import (
+	"cmp"
 	"container/heap"
+	"slices"
 	"time"
 )
 
 // waiter is a call of Acquire that waits.
 type waiter struct {
-	work        Work
-	enqueueTime time.Duration
+	work                    Work
+	enqueueTime, expiryTime time.Duration
 	// granted receives the wait.
 	granted chan time.Duration
 }
 
 func newWaiter(work Work, now time.Duration) *waiter {
-	return &waiter{work: work, enqueueTime: now, granted: make(chan time.Duration, 1)}
+	return &waiter{work: work, enqueueTime: now, expiryTime: now + work.MaxWait, granted: make(chan time.Duration, 1)}
 }
 
 func (w *waiter) isExpired(now time.Duration) bool {
-	return w.work.Policy != Wait && now-w.enqueueTime >= w.work.MaxWait
+	return w.work.Policy != Wait && now >= w.expiryTime
 }
 
 // tenantQueue lists the waiters of one tenant, oldest first. It is never empty.
@@ -55,10 +57,14 @@ func (h *tenantHeap) Pop() any {
 // classQueue orders the waiters of one class by start-time fair queuing. The mutex of the Scheduler guards it.
 type classQueue struct {
 	// credit is the time that may be granted. The last grant can leave it negative.
-	credit       time.Duration
-	tenants      map[string]*tenantQueue
-	order        tenantHeap
+	credit  time.Duration
+	tenants map[string]*tenantQueue
+	order   tenantHeap
+	// deferred is sorted by expiry time. waitingCount includes it.
+	deferred     []*waiter
 	waitingCount int
+	// busyTime is when waitingCount last rose from 0.
+	busyTime time.Duration
 	// virtualTime is that of the tenant that got the latest grant.
 	virtualTime time.Duration
 	// grantedTime and waitedTime are totals for the metrics.
@@ -71,6 +77,9 @@ func (q *classQueue) charge(cost time.Duration) {
 }
 
 func (q *classQueue) addWaiter(added *waiter) {
+	if q.waitingCount == 0 {
+		q.busyTime = added.enqueueTime
+	}
 	q.waitingCount++
 	if tenant := q.tenants[added.work.Tenant]; tenant != nil {
 		tenant.waiters = append(tenant.waiters, added)
@@ -85,21 +94,19 @@ func (q *classQueue) addWaiter(added *waiter) {
 	heap.Push(&q.order, tenant)
 }
 
-// grantWaiters spends the credit, and moves deferred work to lateQueue.
-func (q *classQueue) grantWaiters(now time.Duration, lateQueue *classQueue) {
-	for q.waitingCount > 0 && q.credit > 0 {
+// grantWaiters spends the credit. It defers the work that has exceeded waits.
+func (q *classQueue) grantWaiters(now time.Duration, waits timelyWaits) {
+	for len(q.order) > 0 && q.credit > 0 {
 		tenant := q.order[0]
 		taken := tenant.takeWaiter(now)
-		q.waitingCount--
 		q.virtualTime = tenant.virtualTime
-		switch {
-		case !taken.isExpired(now):
-			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost)
-		case taken.work.Policy == Defer:
-			taken.work.Policy = Wait
-			lateQueue.addWaiter(taken)
-		default:
+		switch timelyWait := waits[taken.work.Policy]; {
+		case taken.work.Class != refusal && timelyWait > 0 && (taken.isExpired(now) || now-taken.enqueueTime >= timelyWait):
+			q.deferWaiter(taken)
+		case taken.isExpired(now) && taken.work.Policy != Defer:
 			tenant.virtualTime += q.grantWaiter(now, taken, refusalCost)
+		default:
+			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost)
 		}
 		if len(tenant.waiters) == 0 {
 			delete(q.tenants, taken.work.Tenant)
@@ -108,13 +115,48 @@ func (q *classQueue) grantWaiters(now time.Duration, lateQueue *classQueue) {
 			heap.Fix(&q.order, 0)
 		}
 	}
+	for len(q.deferred) > 0 && q.credit > 0 && !q.deferred[0].isExpired(now) {
+		taken := q.takeDeferred()
+		q.grantWaiter(now, taken, taken.work.Cost)
+	}
+}
+
+func (q *classQueue) deferWaiter(deferred *waiter) {
+	if deferred.work.Policy == Shed {
+		deferred.expiryTime = deferred.enqueueTime
+	}
+	index, _ := slices.BinarySearchFunc(q.deferred, deferred.expiryTime, func(other *waiter, expiryTime time.Duration) int {
+		return cmp.Compare(other.expiryTime, expiryTime)
+	})
+	q.deferred = slices.Insert(q.deferred, index, deferred)
+}
+
+func (q *classQueue) takeDeferred() (taken *waiter) {
+	taken, q.deferred = q.deferred[0], q.deferred[1:]
+	return taken
+}
+
+// moveExpiredWaiters moves the deferred work that has expired to destination.
+func (q *classQueue) moveExpiredWaiters(now time.Duration, destination *classQueue) (hasMoved bool) {
+	for len(q.deferred) > 0 && q.deferred[0].isExpired(now) {
+		expired := q.takeDeferred()
+		q.waitingCount--
+		expired.work.Class = refusal
+		destination.addWaiter(expired)
+		hasMoved = true
+	}
+	return hasMoved
 }
 
 // grantWaiter returns cost.
 func (q *classQueue) grantWaiter(now time.Duration, granted *waiter, cost time.Duration) time.Duration {
 	wait := max(now-granted.enqueueTime, 0)
+	q.waitingCount--
 	q.charge(cost)
 	q.waitedTime += wait
+	if granted.work.Class == refusal {
+		wait = max(wait, granted.work.MaxWait)
+	}
 	granted.granted <- wait
 	return cost
 }

@@ -12,22 +12,26 @@ type Class uint8
 
 // The classes.
 const (
-	// Append is for the connections of publishers and of other nodes, and for the notices and heartbeats of append streams.
+	// Append is for the connections of publishers, and for the notices and heartbeats of append streams.
 	Append Class = iota
 	// Read is for all other calls.
 	Read
 	// Connect is for a connection until its first authenticated call.
 	Connect
-	// late is for the work that Defer has moved out of its class.
-	late
+	// Forwarded is for the connections of other nodes. Those have already spent CPU time on each call, which a refusal wastes.
+	Forwarded
+	// refusal is for the work that Defer and Shed refuse.
+	refusal
 	classCount
 )
 
 // String returns the label of the class in metrics.
-func (c Class) String() string { return [classCount]string{"append", "read", "connect", "late"}[c] }
+func (c Class) String() string {
+	return [classCount]string{"append", "read", "connect", "forwarded", "refusal"}[c]
+}
 
 // weights divide the granted time among the classes that compete for it.
-var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, late: 4}
+var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, Forwarded: 12, refusal: 8}
 
 // Quantum is the work that an idle core is granted at a time.
 const Quantum = 800 * time.Microsecond
@@ -38,7 +42,7 @@ const Quantum = 800 * time.Microsecond
 const MaxRunQueue = 32
 
 const (
-	weightSum = 20
+	weightSum = 36
 	// pollInterval is the time between two checks of the run queue while work waits. It is below Quantum, because costs are
 	// estimates. Its timer fires through the network poller, so the sockets of peers are read before the next grant.
 	pollInterval = 250 * time.Microsecond
@@ -46,6 +50,12 @@ const (
 	guaranteedDivisor = 4
 	// refusalCost replaces the cost of work that is refused.
 	refusalCost = 10 * time.Microsecond
+	// burstWait is the longest wait of work with the policies Defer and Shed that keeps its position. It leaves a request time for its
+	// commit. For overloadDuration after a refusal, overloadWait replaces it, which suffices to fill batches.
+	burstWait, overloadWait = 500 * time.Millisecond, 100 * time.Millisecond
+	// shedWait replaces them for the policy Shed, also once handshakes have queued for burstWait. Any longer wait causes more of those.
+	shedWait         = 25 * time.Millisecond
+	overloadDuration = time.Second
 )
 
 // Cores describes the cores that the process can use.
@@ -68,10 +78,17 @@ const (
 	Refuse
 	// RefuseOldest is Refuse that serves the newest work first, for clients with an unknown timeout.
 	RefuseOldest
-	// Defer is for work whose refusal is not cheap. After Work.MaxWait it gets only a minor share of the time, so that
-	// the rest goes to work that can still succeed.
+	// Defer is for a connection, whose refusal costs a read and a write however many requests it has. Work that has waited for
+	// burstWait yields to all other work of its class. Its requests accumulate until Work.MaxWait, and are refused together.
 	Defer
+	// Shed is Defer for a client that opens another connection for each request that finds the others busy. Work that has waited
+	// for burstWait is refused at once: Acquire returns at least Work.MaxWait.
+	Shed
+	policyCount
 )
+
+// timelyWaits has the wait from which work is deferred, or 0 for a policy that defers nothing.
+type timelyWaits [policyCount]time.Duration
 
 // Work is a request for CPU time.
 type Work struct {
@@ -94,6 +111,8 @@ type Scheduler struct {
 	classes [classCount]classQueue
 	// accrualTime is when the classes last got their guaranteed share.
 	accrualTime time.Duration
+	// overloadEndTime is overloadDuration after the latest work has entered the class refusal.
+	overloadEndTime time.Duration
 	// isPolling is true while pollUntilEmpty runs, which it does whenever work waits.
 	isPolling bool
 }
@@ -113,6 +132,9 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 		return 0
 	}
 	now := time.Since(s.startTime)
+	if work.Policy == Defer && work.MaxWait <= 0 {
+		work.Class = refusal
+	}
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
 	if class.credit <= 0 && !s.isPolling {
@@ -155,17 +177,35 @@ func (s *Scheduler) pollUntilEmpty() {
 	}
 }
 
+// computeTimelyWaits requires s.mutex.
+func (s *Scheduler) computeTimelyWaits(now time.Duration) timelyWaits {
+	waits := timelyWaits{Defer: burstWait, Shed: burstWait}
+	if now < s.overloadEndTime {
+		waits[Defer], waits[Shed] = overloadWait, shedWait
+	}
+	if connects := &s.classes[Connect]; connects.waitingCount > 0 && now-connects.busyTime >= burstWait {
+		waits[Shed] = shedWait
+	}
+	return waits
+}
+
 // grantWork divides the spare time among the classes that wait.
 func (s *Scheduler) grantWork() (hasWaiters bool) {
 	now := time.Since(s.startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	spareTime := s.measureSpareTime(now)
+	timelyWaits := s.computeTimelyWaits(now)
+	for index := range s.classes {
+		if s.classes[index].moveExpiredWaiters(now, &s.classes[refusal]) {
+			s.overloadEndTime = now + overloadDuration
+		}
+	}
 	for {
 		var waitingWeight time.Duration
 		for index := range s.classes {
 			class := &s.classes[index]
-			class.grantWaiters(now, &s.classes[late])
+			class.grantWaiters(now, timelyWaits)
 			if class.waitingCount > 0 {
 				waitingWeight += weights[index]
 			}
