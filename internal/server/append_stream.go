@@ -531,8 +531,11 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	if localNode != nil {
 		setBatchPeriod(&storage.response, localNode, now)
 	}
-	// The client of an entry node writes less often while the flag is set, which saves only CPU time.
-	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (!a.isEntry && localNode != nil && localNode.IsOverloaded())
+	isOverloaded := localNode != nil && localNode.IsOverloaded()
+	if isOverloaded && a.isEntry {
+		isOverloaded = a.service.hasRecentRefusal(storage.response.Results, now)
+	}
+	storage.response.IsOverloaded = a.connection.TakePauseFlag() || isOverloaded
 	a.hasResponded.Store(true)
 	return storage
 }

@@ -78,7 +78,7 @@ func (s *logService) scheduleCall(ctx context.Context, fullMethodName string) er
 	work := cpusched.Work{
 		Class: cpusched.Read, Tenant: caller.GetTokenName(), Cost: cost, Policy: cpusched.Refuse, MaxWait: maxWait,
 	}
-	if maxWait <= 0 || s.cpu.Acquire(work) >= maxWait {
+	if maxWait <= 0 || s.cpu.Acquire(work).IsLate {
 		return errNoCPU
 	}
 	return nil

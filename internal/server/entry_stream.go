@@ -25,6 +25,8 @@ const (
 	// A stream gets standbyAddressCount other nodes every standbyAddressInterval.
 	standbyAddressCount    = 4
 	standbyAddressInterval = 30 * time.Second
+	// refusalMemory is how long after its last refusal an entry node asks its publishers to write less often.
+	refusalMemory = 200 * time.Millisecond
 )
 
 var (
@@ -85,6 +87,16 @@ func (a *appendStream) forwardAppend(state *catalog.State, request *weirv1.Strea
 		request.TokenHash = a.caller.GetTokenHash()
 		a.service.entries.Forward(request, a.service.clock.convertSendTime(nowMs, cmp.Or(request.SendTimeMs, nowMs)), a)
 	}
+}
+
+// hasRecentRefusal reports whether results, or those of any entry stream within refusalMemory, have a BUSY error. Admission
+// leaves its state of overload seconds later, and the publishers would delay their appends until then.
+func (s *logService) hasRecentRefusal(results []*weirv1.AppendResult, now time.Duration) bool {
+	isBusy := func(result *weirv1.AppendResult) bool { return result.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY }
+	if slices.ContainsFunc(results, isBusy) {
+		s.refusalTime.Store(int64(now))
+	}
+	return now-time.Duration(s.refusalTime.Load()) < refusalMemory
 }
 
 // getsNotices reports whether the stream's responses have led_log_ids.

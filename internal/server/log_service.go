@@ -55,6 +55,8 @@ type logService struct {
 	outcomes         *outcomes.Window
 	tunnelCount      atomic.Int64
 	notices          *LeaderNotices
+	// refusalTime is the time.Duration on clock of the latest refusal that hasRecentRefusal has seen.
+	refusalTime atomic.Int64
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
 	// decodedElements has a unit acquired for each record and header that those streams have decoded.

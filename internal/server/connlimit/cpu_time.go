@@ -30,6 +30,8 @@ const (
 	acceptsPerGrant = 16
 	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
 	maxHandshakeWait = 2500 * time.Millisecond
+	// maxTimelyWait leaves a request time for its commit before admission.MaxQueueDelay would refuse the next one.
+	maxTimelyWait = 500 * time.Millisecond
 	// maxReadStreak is the number of calls without an append after which a connection is in the class cpusched.Read.
 	maxReadStreak = 8
 	// readsPerAppend extends that streak after an append, because the next one would wait in the socket behind the reads.
@@ -61,6 +63,8 @@ type cpuAccount struct {
 	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
 	backlogWait time.Duration
 	hasStarted  bool
+	// grantTime is the end of the latest wait of readThenWait.
+	grantTime time.Time
 }
 
 // chargeAccept follows each accepted connection.
@@ -87,7 +91,8 @@ func (c *Connection) ChargeCall() {
 	c.cpu.unpaidCost.Add(int64(cost))
 }
 
-// QueueDelay returns the least time for which the bytes that were read last have waited for the CPU. c may be nil.
+// QueueDelay returns the least time for which the bytes that were read last have waited for the CPU. It is
+// admission.MaxQueueDelay or more if they were shed. c may be nil.
 func (c *Connection) QueueDelay() time.Duration {
 	if c == nil {
 		return 0
@@ -116,25 +121,28 @@ func (c *Connection) waitForCPU() error {
 		work.Policy = cpusched.RefuseOldest
 	}
 	c.cpu.hasStarted = true
-	if wait := c.acquireCPU(work); work.Policy == cpusched.RefuseOldest && wait >= work.MaxWait {
+	if isLate := c.acquireCPU(work); isLate && work.Policy == cpusched.RefuseOldest {
 		return errLateHandshake
 	}
 	return nil
 }
 
-func (c *Connection) acquireCPU(work cpusched.Work) (wait time.Duration) {
+func (c *Connection) acquireCPU(work cpusched.Work) (isLate bool) {
 	c.cpu.isWaiting.Store(true)
-	wait = c.limiter.CPU.Acquire(work)
+	grant := c.limiter.CPU.Acquire(work)
 	c.cpu.isWaiting.Store(false)
-	c.cpu.backlogWait += wait
-	return wait
+	c.cpu.backlogWait += grant.Wait
+	if grant.IsLate && work.Policy == cpusched.Shed {
+		c.cpu.backlogWait = max(c.cpu.backlogWait, admission.MaxQueueDelay)
+	}
+	return grant.IsLate
 }
 
 // describeWork takes the unpaid cost.
 func (c *Connection) describeWork() cpusched.Work {
 	work := cpusched.Work{
 		Class: cpusched.Append, Cost: max(time.Duration(c.cpu.unpaidCost.Swap(0)), readCost),
-		Policy: cpusched.Defer, MaxWait: admission.MaxQueueDelay - c.cpu.backlogWait,
+		Policy: cpusched.Defer, MaxWait: maxTimelyWait, Age: c.cpu.backlogWait,
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -157,8 +165,13 @@ func (c *Connection) describeWork() cpusched.Work {
 
 // chargeRead follows each read of the socket.
 func (c *Connection) chargeRead(sizeBytes int) {
-	c.cpu.unpaidCost.Add(int64(readCost + costPerKiB*time.Duration(sizeBytes)>>10))
+	c.cpu.unpaidCost.Add(int64(readCost))
+	c.chargeBytes(sizeBytes)
 	c.publishQueueDelay()
+}
+
+func (c *Connection) chargeBytes(sizeBytes int) {
+	c.cpu.unpaidCost.Add(int64(costPerKiB * time.Duration(sizeBytes) >> 10))
 }
 
 // beginRead precedes each read of the socket. hasBacklog means that it will take bytes that were there at the last one.
@@ -174,16 +187,22 @@ func (c *Connection) beginRead(hasBacklog bool) {
 // forgetWaits is for bytes that have arrived after all earlier waits.
 func (c *Connection) forgetWaits() { c.cpu.backlogWait = 0 }
 
-// readThenWait is for a socket whose readiness only a read can tell.
+// readThenWait is for a socket whose readiness only a read can tell. A grant also covers the bytes that have arrived during its wait.
 func (c *Connection) readThenWait(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if count > 0 {
-		c.forgetWaits()
-		if err := c.waitForCPU(); err != nil {
-			return 0, err
-		}
-		c.chargeRead(count)
+	if count == 0 {
+		return 0, err
 	}
+	if time.Since(c.cpu.grantTime) < cpuSlice && time.Duration(c.cpu.unpaidCost.Load()) < cpuSlice {
+		c.chargeBytes(count)
+		return count, err
+	}
+	c.forgetWaits()
+	if err := c.waitForCPU(); err != nil {
+		return 0, err
+	}
+	c.cpu.grantTime = time.Now()
+	c.chargeRead(count)
 	return count, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/server/cpusched"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 // switchedCore has so many runnable goroutines that nothing is granted, until isIdle is set.
@@ -103,4 +104,13 @@ func TestBurstOfReadsLeavesAPublishersConnectionInTheAppendClass(t *testing.T) {
 	connection.RecordAppend()
 	require.Equal(t, cpusched.Append, classifyAfterCalls(readsPerAppend))
 	require.Equal(t, cpusched.Read, classifyAfterCalls(maxReadStreak+1))
+}
+
+func TestConnectionOfANodeIsNeverDeferred(t *testing.T) {
+	_, connection := connectToCore(t, new(switchedCore))
+	_, call := connection.BeginCall(t.Context())
+	require.NoError(t, call.Admit(security.ClassNode, security.Caller{}))
+	work := connection.describeWork()
+	require.Equal(t, cpusched.Forwarded, work.Class)
+	require.Equal(t, cpusched.Wait, work.Policy)
 }

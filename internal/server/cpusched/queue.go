@@ -1,26 +1,28 @@
 package cpusched
 
 import (
-	"cmp"
 	"container/heap"
 	"slices"
+	"sort"
 	"time"
 )
 
 // waiter is a call of Acquire that waits.
 type waiter struct {
-	work                    Work
-	enqueueTime, expiryTime time.Duration
-	// granted receives the wait.
-	granted chan time.Duration
+	work        Work
+	enqueueTime time.Duration
+	granted     chan Grant
 }
 
 func newWaiter(work Work, now time.Duration) *waiter {
-	return &waiter{work: work, enqueueTime: now, expiryTime: now + work.MaxWait, granted: make(chan time.Duration, 1)}
+	return &waiter{work: work, enqueueTime: now, granted: make(chan Grant, 1)}
 }
 
+// computeStartTime returns when the first part of the work began to wait.
+func (w *waiter) computeStartTime() time.Duration { return w.enqueueTime - w.work.Age }
+
 func (w *waiter) isExpired(now time.Duration) bool {
-	return w.work.Policy != Wait && now >= w.expiryTime
+	return w.work.Policy != Wait && now-w.computeStartTime() >= w.work.MaxWait
 }
 
 // tenantQueue lists the waiters of one tenant, oldest first. It is never empty.
@@ -28,6 +30,15 @@ type tenantQueue struct {
 	waiters []*waiter
 	// virtualTime grows by the cost of each grant.
 	virtualTime time.Duration
+}
+
+// addWaiter lets late work continue before younger work. Otherwise each part of it would wait for a whole turn of the queue.
+func (q *tenantQueue) addWaiter(added *waiter) {
+	index := len(q.waiters)
+	if added.work.Class == late {
+		index = sort.Search(index, func(i int) bool { return q.waiters[i].computeStartTime() > added.computeStartTime() })
+	}
+	q.waiters = slices.Insert(q.waiters, index, added)
 }
 
 // takeWaiter removes the waiter that is served next.
@@ -57,11 +68,9 @@ func (h *tenantHeap) Pop() any {
 // classQueue orders the waiters of one class by start-time fair queuing. The mutex of the Scheduler guards it.
 type classQueue struct {
 	// credit is the time that may be granted. The last grant can leave it negative.
-	credit  time.Duration
-	tenants map[string]*tenantQueue
-	order   tenantHeap
-	// deferred is sorted by expiry time. waitingCount includes it.
-	deferred     []*waiter
+	credit       time.Duration
+	tenants      map[string]*tenantQueue
+	order        tenantHeap
 	waitingCount int
 	// busyTime is when waitingCount last rose from 0.
 	busyTime time.Duration
@@ -82,7 +91,7 @@ func (q *classQueue) addWaiter(added *waiter) {
 	}
 	q.waitingCount++
 	if tenant := q.tenants[added.work.Tenant]; tenant != nil {
-		tenant.waiters = append(tenant.waiters, added)
+		tenant.addWaiter(added)
 		return
 	}
 	if q.tenants == nil {
@@ -94,19 +103,24 @@ func (q *classQueue) addWaiter(added *waiter) {
 	heap.Push(&q.order, tenant)
 }
 
-// grantWaiters spends the credit. It defers the work that has exceeded waits.
-func (q *classQueue) grantWaiters(now time.Duration, waits timelyWaits) {
-	for len(q.order) > 0 && q.credit > 0 {
+// grantWaiters spends the credit, and moves deferred work to lateQueue.
+func (q *classQueue) grantWaiters(now time.Duration, isOverloaded bool, lateQueue *classQueue) (hasShed bool) {
+	for q.waitingCount > 0 && q.credit > 0 {
 		tenant := q.order[0]
 		taken := tenant.takeWaiter(now)
+		q.waitingCount--
 		q.virtualTime = tenant.virtualTime
-		switch timelyWait := waits[taken.work.Policy]; {
-		case taken.work.Class != refusal && timelyWait > 0 && (taken.isExpired(now) || now-taken.enqueueTime >= timelyWait):
-			q.deferWaiter(taken)
-		case taken.isExpired(now) && taken.work.Policy != Defer:
-			tenant.virtualTime += q.grantWaiter(now, taken, refusalCost)
+		isLate := taken.work.Class == late || taken.isExpired(now) ||
+			(taken.work.Policy == Shed && isOverloaded && now-taken.enqueueTime >= shedWait)
+		switch policy := taken.work.Policy; {
+		case isLate && taken.work.Class != late && (policy == Defer || policy == Shed):
+			hasShed = hasShed || policy == Shed
+			taken.work.Class = late
+			lateQueue.addWaiter(taken)
+		case isLate && policy != Defer:
+			tenant.virtualTime += q.grantWaiter(now, taken, refusalCost, isLate)
 		default:
-			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost)
+			tenant.virtualTime += q.grantWaiter(now, taken, taken.work.Cost, isLate)
 		}
 		if len(tenant.waiters) == 0 {
 			delete(q.tenants, taken.work.Tenant)
@@ -115,48 +129,14 @@ func (q *classQueue) grantWaiters(now time.Duration, waits timelyWaits) {
 			heap.Fix(&q.order, 0)
 		}
 	}
-	for len(q.deferred) > 0 && q.credit > 0 && !q.deferred[0].isExpired(now) {
-		taken := q.takeDeferred()
-		q.grantWaiter(now, taken, taken.work.Cost)
-	}
-}
-
-func (q *classQueue) deferWaiter(deferred *waiter) {
-	if deferred.work.Policy == Shed {
-		deferred.expiryTime = deferred.enqueueTime
-	}
-	index, _ := slices.BinarySearchFunc(q.deferred, deferred.expiryTime, func(other *waiter, expiryTime time.Duration) int {
-		return cmp.Compare(other.expiryTime, expiryTime)
-	})
-	q.deferred = slices.Insert(q.deferred, index, deferred)
-}
-
-func (q *classQueue) takeDeferred() (taken *waiter) {
-	taken, q.deferred = q.deferred[0], q.deferred[1:]
-	return taken
-}
-
-// moveExpiredWaiters moves the deferred work that has expired to destination.
-func (q *classQueue) moveExpiredWaiters(now time.Duration, destination *classQueue) (hasMoved bool) {
-	for len(q.deferred) > 0 && q.deferred[0].isExpired(now) {
-		expired := q.takeDeferred()
-		q.waitingCount--
-		expired.work.Class = refusal
-		destination.addWaiter(expired)
-		hasMoved = true
-	}
-	return hasMoved
+	return hasShed
 }
 
 // grantWaiter returns cost.
-func (q *classQueue) grantWaiter(now time.Duration, granted *waiter, cost time.Duration) time.Duration {
+func (q *classQueue) grantWaiter(now time.Duration, granted *waiter, cost time.Duration, isLate bool) time.Duration {
 	wait := max(now-granted.enqueueTime, 0)
-	q.waitingCount--
 	q.charge(cost)
 	q.waitedTime += wait
-	if granted.work.Class == refusal {
-		wait = max(wait, granted.work.MaxWait)
-	}
-	granted.granted <- wait
+	granted.granted <- Grant{Wait: wait, IsLate: isLate}
 	return cost
 }

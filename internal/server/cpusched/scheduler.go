@@ -20,18 +20,18 @@ const (
 	Connect
 	// Forwarded is for the connections of other nodes. Those have already spent CPU time on each call, which a refusal wastes.
 	Forwarded
-	// refusal is for the work that Defer and Shed refuse.
-	refusal
+	// late is for the work that Defer or Shed has moved out of its class.
+	late
 	classCount
 )
 
 // String returns the label of the class in metrics.
 func (c Class) String() string {
-	return [classCount]string{"append", "read", "connect", "forwarded", "refusal"}[c]
+	return [classCount]string{"append", "read", "connect", "forwarded", "late"}[c]
 }
 
 // weights divide the granted time among the classes that compete for it.
-var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, Forwarded: 12, refusal: 8}
+var weights = [classCount]time.Duration{Append: 12, Read: 1, Connect: 3, Forwarded: 12, late: 8}
 
 // Quantum is the work that an idle core is granted at a time.
 const Quantum = 800 * time.Microsecond
@@ -50,12 +50,9 @@ const (
 	guaranteedDivisor = 4
 	// refusalCost replaces the cost of work that is refused.
 	refusalCost = 10 * time.Microsecond
-	// burstWait is the longest wait of work with the policies Defer and Shed that keeps its position. It leaves a request time for its
-	// commit. For overloadDuration after a refusal, overloadWait replaces it, which suffices to fill batches.
-	burstWait, overloadWait = 500 * time.Millisecond, 100 * time.Millisecond
-	// shedWait replaces them for the policy Shed, also once handshakes have queued for burstWait. Any longer wait causes more of those.
-	shedWait         = 25 * time.Millisecond
-	overloadDuration = time.Second
+	// shedWait replaces Work.MaxWait for the policy Shed during an overload, which lasts for overloadDuration after such work
+	// was refused. Connections that have queued for overloadDuration/2 show one too.
+	shedWait, overloadDuration = 25 * time.Millisecond, time.Second
 )
 
 // Cores describes the cores that the process can use.
@@ -78,17 +75,13 @@ const (
 	Refuse
 	// RefuseOldest is Refuse that serves the newest work first, for clients with an unknown timeout.
 	RefuseOldest
-	// Defer is for a connection, whose refusal costs a read and a write however many requests it has. Work that has waited for
-	// burstWait yields to all other work of its class. Its requests accumulate until Work.MaxWait, and are refused together.
+	// Defer is for work whose refusal is not cheap. After Work.MaxWait it gets only a minor share of the time, so that
+	// the rest goes to work that can still succeed.
 	Defer
-	// Shed is Defer for a client that opens another connection for each request that finds the others busy. Work that has waited
-	// for burstWait is refused at once: Acquire returns at least Work.MaxWait.
+	// Shed is for a client that opens another connection for each request that finds its others busy, so that any wait causes
+	// handshakes. The caller refuses the work if Grant.IsLate is set.
 	Shed
-	policyCount
 )
-
-// timelyWaits has the wait from which work is deferred, or 0 for a policy that defers nothing.
-type timelyWaits [policyCount]time.Duration
 
 // Work is a request for CPU time.
 type Work struct {
@@ -100,6 +93,15 @@ type Work struct {
 	// Policy applies to work that waits for longer than MaxWait.
 	Policy  Policy
 	MaxWait time.Duration
+	// Age is the time for which earlier parts of the same work have waited. It counts toward MaxWait.
+	Age time.Duration
+}
+
+// Grant is the result of Acquire.
+type Grant struct {
+	Wait time.Duration
+	// IsLate means that Work.Policy has applied.
+	IsLate bool
 }
 
 // Scheduler is safe for concurrent use. A nil Scheduler grants everything at once.
@@ -111,7 +113,7 @@ type Scheduler struct {
 	classes [classCount]classQueue
 	// accrualTime is when the classes last got their guaranteed share.
 	accrualTime time.Duration
-	// overloadEndTime is overloadDuration after the latest work has entered the class refusal.
+	// overloadEndTime is overloadDuration after the latest refusal by the policy Shed.
 	overloadEndTime time.Duration
 	// isPolling is true while pollUntilEmpty runs, which it does whenever work waits.
 	isPolling bool
@@ -125,15 +127,15 @@ func New(cores Cores) *Scheduler {
 	return &Scheduler{cores: cores, startTime: time.Now()}
 }
 
-// Acquire returns once work may run, with the time that it has waited. The caller must hold no lock. The wait cannot be
+// Acquire returns once work may run. The caller must hold no lock. The wait cannot be
 // cancelled: the guaranteed share bounds it.
-func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
+func (s *Scheduler) Acquire(work Work) Grant {
 	if s == nil {
-		return 0
+		return Grant{}
 	}
 	now := time.Since(s.startTime)
-	if work.Policy == Defer && work.MaxWait <= 0 {
-		work.Class = refusal
+	if work.Policy == Defer && work.Age >= work.MaxWait {
+		work.Class = late
 	}
 	class := &s.classes[work.Class]
 	s.mutex.Lock()
@@ -143,7 +145,7 @@ func (s *Scheduler) Acquire(work Work) (wait time.Duration) {
 	if class.credit > 0 && class.waitingCount == 0 {
 		class.charge(work.Cost)
 		s.mutex.Unlock()
-		return 0
+		return Grant{}
 	}
 	queued := newWaiter(work, now)
 	class.addWaiter(queued)
@@ -177,35 +179,21 @@ func (s *Scheduler) pollUntilEmpty() {
 	}
 }
 
-// computeTimelyWaits requires s.mutex.
-func (s *Scheduler) computeTimelyWaits(now time.Duration) timelyWaits {
-	waits := timelyWaits{Defer: burstWait, Shed: burstWait}
-	if now < s.overloadEndTime {
-		waits[Defer], waits[Shed] = overloadWait, shedWait
-	}
-	if connects := &s.classes[Connect]; connects.waitingCount > 0 && now-connects.busyTime >= burstWait {
-		waits[Shed] = shedWait
-	}
-	return waits
-}
-
 // grantWork divides the spare time among the classes that wait.
 func (s *Scheduler) grantWork() (hasWaiters bool) {
 	now := time.Since(s.startTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	spareTime := s.measureSpareTime(now)
-	timelyWaits := s.computeTimelyWaits(now)
-	for index := range s.classes {
-		if s.classes[index].moveExpiredWaiters(now, &s.classes[refusal]) {
-			s.overloadEndTime = now + overloadDuration
-		}
-	}
+	connects := &s.classes[Connect]
+	isOverloaded := now < s.overloadEndTime || (connects.waitingCount > 0 && now-connects.busyTime >= overloadDuration/2)
 	for {
 		var waitingWeight time.Duration
 		for index := range s.classes {
 			class := &s.classes[index]
-			class.grantWaiters(now, timelyWaits)
+			if hasShed := class.grantWaiters(now, isOverloaded, &s.classes[late]); hasShed {
+				s.overloadEndTime = now + overloadDuration
+			}
 			if class.waitingCount > 0 {
 				waitingWeight += weights[index]
 			}

@@ -107,16 +107,16 @@ func TestClassesDivideIdleTimeByWeight(t *testing.T) {
 
 // In the order of arrival, all work would be late soon after the start.
 func TestEachPolicyKeepsWorkTimelyUnderOverload(t *testing.T) {
-	const maxWait, workCount = 100 * time.Millisecond, 6000
 	const capacity = int64(time.Second / guaranteedDivisor * 12 / weightSum / testCost)
-	for policy, isTimely := range map[Policy]bool{Wait: false, Refuse: true, RefuseOldest: true, Defer: true} {
+	const maxWait, workCount = 100 * time.Millisecond, 4 * capacity
+	for policy, isTimely := range map[Policy]bool{Wait: false, Refuse: true, RefuseOldest: true, Defer: true, Shed: true} {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := New(saturatedCore)
 			var timelyCount, promptCount atomic.Int64
 			var goroutines sync.WaitGroup
 			for range workCount {
 				goroutines.Go(func() {
-					wait := scheduler.Acquire(Work{Cost: testCost, Policy: policy, MaxWait: maxWait})
+					wait := scheduler.Acquire(Work{Cost: testCost, Policy: policy, MaxWait: maxWait}).Wait
 					if wait < maxWait {
 						timelyCount.Add(1)
 					}
@@ -124,11 +124,65 @@ func TestEachPolicyKeepsWorkTimelyUnderOverload(t *testing.T) {
 						promptCount.Add(1)
 					}
 				})
-				time.Sleep(time.Second / workCount)
+				time.Sleep(time.Second / time.Duration(workCount))
 			}
 			goroutines.Wait()
 			require.Equal(t, isTimely, timelyCount.Load() > capacity*2/3, "policy=%d timelyCount=%d", policy, timelyCount.Load())
 			require.Equal(t, policy == RefuseOldest, promptCount.Load() > capacity*2/3, "policy=%d", policy)
 		})
 	}
+}
+
+// offerWork calls Acquire twice as often as a saturatedCore grants work, for duration. It returns the grants of the second half.
+func offerWork(scheduler *Scheduler, work Work, duration time.Duration) (grants []Grant) {
+	interval := work.Cost * guaranteedDivisor * weightSum / weights[work.Class] / 2
+	grants = make([]Grant, duration/interval)
+	var goroutines sync.WaitGroup
+	for index := range grants {
+		goroutines.Go(func() { grants[index] = scheduler.Acquire(work) })
+		time.Sleep(interval)
+	}
+	goroutines.Wait()
+	return grants[len(grants)/2:]
+}
+
+func TestShedWorkWaitsBrieflyOnceTheOverloadIsKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lateCount int
+		grants := offerWork(New(saturatedCore), Work{Cost: testCost, Policy: Shed, MaxWait: 500 * time.Millisecond}, 4*time.Second)
+		for _, grant := range grants {
+			require.Less(t, grant.Wait, 2*shedWait)
+			if grant.IsLate {
+				lateCount++
+			}
+		}
+		require.InEpsilon(t, len(grants)/2, lateCount, 0.1)
+	})
+}
+
+func TestQueueOfHandshakesShortensTheWaitOfShedWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(saturatedCore)
+		var handshakes sync.WaitGroup
+		defer handshakes.Wait()
+		handshakes.Go(func() { offerWork(scheduler, Work{Class: Connect, Cost: testCost}, 2*time.Second) })
+		for _, grant := range offerWork(scheduler, Work{Cost: testCost, Policy: Shed, MaxWait: time.Hour}, 2*time.Second) {
+			require.Less(t, grant.Wait, 2*shedWait)
+		}
+	})
+}
+
+// A connection with a backlog needs several grants. If each took a whole turn, its requests would all be late, for good.
+func TestLateWorkContinuesBeforeYoungerWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(saturatedCore)
+		work := Work{Cost: testCost, Policy: Defer, MaxWait: 100 * time.Millisecond}
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { offerWork(scheduler, work, 3*time.Second) })
+		time.Sleep(2 * time.Second)
+		continued := work
+		continued.Age = time.Second
+		require.Less(t, scheduler.Acquire(continued).Wait, work.MaxWait/10)
+	})
 }
