@@ -92,7 +92,9 @@ func (a *appendStream) forwardAppend(state *catalog.State, request *weirv1.Strea
 // hasRecentRefusal reports whether results, or those of any entry stream within refusalMemory, have a BUSY error. Admission
 // leaves its state of overload seconds later, and the publishers would delay their appends until then.
 func (s *logService) hasRecentRefusal(results []*weirv1.AppendResult, now time.Duration) bool {
-	isBusy := func(result *weirv1.AppendResult) bool { return result.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY }
+	isBusy := func(result *weirv1.AppendResult) bool {
+		return result.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY
+	}
 	if slices.ContainsFunc(results, isBusy) {
 		s.refusalTime.Store(int64(now))
 	}

@@ -26,8 +26,9 @@ const (
 
 const (
 	cpuSlice = 300 * time.Microsecond
-	// acceptsPerGrant moves a burst of connections from the kernel's queue to the scheduler's, which knows their wait.
-	acceptsPerGrant = 16
+	// acceptsPerGrant moves a burst of connections from the kernel's queue to the scheduler's, which knows their wait. The node
+	// then also counts enough of them to send their first clients to an entry node.
+	acceptsPerGrant = 64
 	// maxHandshakeWait is below the Go client's connect timeout, so that none is computed for a client that has left.
 	maxHandshakeWait = 2500 * time.Millisecond
 	// maxTimelyWait leaves a request time for its commit before admission.MaxQueueDelay would refuse the next one.
