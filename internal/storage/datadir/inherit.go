@@ -42,7 +42,7 @@ func moveTree(fileSystem vfs.FS, source, target string) error {
 		return err
 	}
 	err := fileSystem.SyncAll(temporaryPath)
-	if errors.Is(err, errors.ErrUnsupported) {
+	if err != nil { // It is unsupported, or may be the error of another program's file.
 		err = syncTree(fileSystem, temporaryPath)
 	}
 	if err != nil {

@@ -194,7 +194,8 @@ func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 		d.sharedSync.isUnsupported.Store(true)
 		return false, nil
 	} else if err != nil {
-		return false, fmt.Errorf("sync the file system of %s: %w", d.options.Path, err)
+		// syncfs reports the failed writes of any program. Only the fsync of each file tells whether this batch has one.
+		return false, nil
 	}
 	// Repairs go through the page cache, and so do all writes where the file system ignores O_DIRECT.
 	for _, dirty := range b.dirty {

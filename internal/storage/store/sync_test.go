@@ -37,6 +37,29 @@ func TestSharedSyncReportsWritebackErrorOfEveryFile(t *testing.T) {
 	}
 }
 
+func TestErrorOfSyncfsCountsOnlyIfTheFsyncOfAFileConfirmsIt(t *testing.T) {
+	for _, isOwnError := range []bool{false, true} {
+		fs := vfs.NewMemFS()
+		batch, stores := createDirtyBatch(t, fs)
+		syncedCount := 0
+		fs.SetHook(func(operation vfs.Operation, path string) error {
+			if path == testPath || (isOwnError && path == stores[1].getActive().data.path) {
+				return syscall.EIO
+			}
+			if operation == vfs.OpSync && filepath.Ext(path) == dataSuffix {
+				syncedCount++
+			}
+			return nil
+		})
+		if err := batch.Sync(); isOwnError {
+			require.ErrorIs(t, err, syscall.EIO)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, len(stores), syncedCount)
+		}
+	}
+}
+
 // Linux forgets a writeback error when it drops the inode, which it may do once the last handle is closed.
 func TestSyncReportsWritebackErrorOfADisplacedHandle(t *testing.T) {
 	for _, storeCount := range []int{minSharedSyncFiles - 1, minSharedSyncFiles} {

@@ -128,9 +128,31 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	return count, f.explainRefusal(err)
+}
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	return count, f.explainRefusal(err)
+}
+
+// explainRefusal adds the cause to the EINVAL of direct I/O on a device with large sectors. Buffered I/O is no
+// substitute there: a torn write could damage the synced blocks in the same sector.
+func (f osFile) explainRefusal(err error) error {
+	if !errors.Is(err, unix.EINVAL) {
+		return err
+	}
+	if sectorBytes := f.readDirectAlignment(); sectorBytes > BlockBytes {
+		return fmt.Errorf("%w: the device has sectors of %d bytes, and weir needs at most %d", err, sectorBytes, BlockBytes)
+	}
+	return err
+}
+
 func (f osFile) AppendBlocks(buffers [][]byte, offset int64) error {
 	offset = AlignDown(offset)
-	return f.callSystem("pwritev", func(fd int) error {
+	return f.explainRefusal(f.callSystem("pwritev", func(fd int) error {
 		for len(buffers) > 0 {
 			count, err := unix.Pwritev(fd, buffers, offset)
 			if err != nil {
@@ -146,7 +168,7 @@ func (f osFile) AppendBlocks(buffers [][]byte, offset int64) error {
 			}
 		}
 		return nil
-	})
+	}))
 }
 
 // extend lengthens the file to sizeBytes without reserving space.

@@ -28,3 +28,5 @@ func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail) * i
 func readBirthTime(_ string, stat *unix.Stat_t) int64 { return stat.Btim.Nano() }
 
 func (f osFile) FindUnwrittenOffset(int64) (int64, bool) { return 0, false }
+
+func (osFile) readDirectAlignment() int { return 0 }

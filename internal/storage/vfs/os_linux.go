@@ -86,3 +86,10 @@ func readBirthTime(path string, _ *unix.Stat_t) int64 {
 	}
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 }
+
+// readDirectAlignment returns the unit of direct I/O in bytes, or 0 if the kernel does not report it.
+func (f osFile) readDirectAlignment() int {
+	var stat unix.Statx_t
+	_ = f.callSystem("statx", func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) })
+	return int(stat.Dio_offset_align)
+}
