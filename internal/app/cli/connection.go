@@ -128,7 +128,11 @@ func isUnavailableResponse(err error) bool {
 
 // setQueryAction is setAdminAction for an action that runQuery may repeat.
 func (o *globalOptions) setQueryAction(command *cobra.Command, action adminAction) *cobra.Command {
-	return setTimedAction(command, defaultCallTimeout, func(ctx context.Context, arguments []string) error {
+	return o.setTimedQueryAction(command, defaultCallTimeout, action)
+}
+
+func (o *globalOptions) setTimedQueryAction(command *cobra.Command, defaultTimeout time.Duration, action adminAction) *cobra.Command {
+	return setTimedAction(command, defaultTimeout, func(ctx context.Context, arguments []string) error {
 		return o.runQuery(func(admin weirv1.AdminServiceClient) error { return action(ctx, admin, arguments) })
 	})
 }

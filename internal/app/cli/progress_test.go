@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -22,6 +24,8 @@ type fakeAdmin struct {
 	recovery    *weirv1.RecoverLogResponse
 	// refusesChanges makes every change UNAVAILABLE.
 	refusesChanges bool
+	// isAbsentBehindProxy makes the status fail without a weirv1.Error.
+	isAbsentBehindProxy bool
 }
 
 func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
@@ -37,6 +41,9 @@ func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
 		}
 		return stream.SendMsg(&weirv1.VerifyResponse{CheckedCount: 1})
 	case weirv1.AdminService_GetStatus_FullMethodName:
+		if f.isAbsentBehindProxy {
+			return status.Error(codes.Unavailable, "503 (Service Unavailable)")
+		}
 		return stream.SendMsg(f.status)
 	case weirv1.AdminService_DescribeLog_FullMethodName:
 		return stream.SendMsg(f.description)
@@ -183,4 +190,9 @@ func TestCatalogRecoveryPrintsRestoredLogs(t *testing.T) {
 	output := runUntilProgress(t, commandLine+" --yes", []fakeAdmin{{recovery: response}})
 	require.Contains(t, output, "recovered log orders from n1; acknowledged records from offset 7 on")
 	require.Contains(t, output, "log moved was not recovered")
+}
+
+func TestStatusSkipsAServerThatAProxyReportsAsUnavailable(t *testing.T) {
+	servers := []fakeAdmin{{isAbsentBehindProxy: true}, {status: &weirv1.GetStatusResponse{ClusterId: "c1", Health: "healthy"}}}
+	require.Contains(t, runUntilProgress(t, "status", servers), "cluster c1 is healthy")
 }

@@ -21,7 +21,7 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 	}
 	logSearch := command.Flags().String("log", "",
 		"list the logs whose names contain this `text`, and not the affected ones")
-	return options.setAdminAction(command, defaultCallTimeout/3, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+	return options.setTimedQueryAction(command, defaultCallTimeout/3, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{LogSearch: *logSearch})
 		if err != nil {
 			return err
