@@ -3,16 +3,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/examples/internal/environment"
 )
 
 const (
@@ -31,7 +30,7 @@ func main() {
 }
 
 func runExample(logName string) error {
-	cluster, err := connectToCluster()
+	cluster, err := environment.ConnectToCluster()
 	if err != nil {
 		return err
 	}
@@ -46,14 +45,6 @@ func runExample(logName string) error {
 		fmt.Printf("published %s offset=%d duplicate=%t\n", orderID, result.Offset, result.Duplicate)
 	}
 	return consumePayments(ctx, cluster, logName)
-}
-
-func connectToCluster() (*client.Client, error) {
-	var options []client.Option
-	if path := os.Getenv("WEIR_CA_CERT"); path != "" {
-		options = append(options, client.WithAuthorityFile(path), client.WithToken(os.Getenv("WEIR_TOKEN")))
-	}
-	return client.New(strings.Split(cmp.Or(os.Getenv("WEIR_SERVERS"), "127.0.0.1:7400"), ","), options...)
 }
 
 // publishPayment retries until ctx ends. The idempotency key makes that safe even after ErrTimeout, whose

@@ -34,12 +34,17 @@ read offset=1 key=curl-2 value={"amount":1250}
 found curl-2 offset=1
 cursor audit offset=2 lag=0
 `},
+		{"python", []string{"examples/python/publish.py"}, ""},
 		{"typescript", []string{"npm", "--silent", "--prefix=examples/typescript", "start"}, ""},
 	}
-	t.Run("typescript beside a frozen node", func(t *testing.T) {
+	t.Run("python and typescript beside a frozen node", func(t *testing.T) {
 		cluster, environment := startCluster(t, false)
+		var urls []string
+		for _, node := range cluster.Nodes {
+			urls = append(urls, node.HTTPURL)
+		}
 		user := newRepositoryRunner(t, "examples/typescript", environment...)
-		user.requireSuccess(binaryPath, "log", "create", "payments")
+		user.requireSuccess(binaryPath, "log", "create", "payments", "refunds")
 		var faults sync.WaitGroup
 		defer faults.Wait()
 		faults.Go(func() {
@@ -50,8 +55,16 @@ cursor audit offset=2 lag=0
 				assert.NoError(t, node.Signal(syscall.SIGCONT))
 			}
 		})
+		faults.Go(func() {
+			t.Run("python", func(t *testing.T) {
+				newRepositoryRunner(t, ".", append(environment, "WEIR_URLS="+strings.Join(urls, ","))...).
+					requireSuccess("examples/python/publish.py", "refunds", "1000")
+			})
+		})
 		require.Equal(t, "published 1500 payments\n",
 			user.requireSuccess("npm", "--silent", "start", "payments", "1500"))
+		faults.Wait()
+		require.Equal(t, 1000, strings.Count(user.requireSuccess(binaryPath, "read", "refunds"), "\n"))
 		require.Equal(t, 1500, strings.Count(user.requireSuccess(binaryPath, "read", "payments"), "\n"))
 	})
 	for _, isSecure := range []bool{false, true} {
@@ -78,6 +91,16 @@ cursor audit offset=2 lag=0
 				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(binaryPath, "read",
 					logName))
 			}
+
+			admin.requireSuccess(binaryPath, "log", "create", "payments.ledger", "payments.transfers", "payments.alice", "payments.bob")
+			user := newRepositoryRunner(t, ".", environment...)
+			for range 2 {
+				user.requireSuccess("go", "run", "./examples/relay", "payments.go", "payments.ledger")
+				user.requireSuccess("go", "run", "./examples/transfer", "payments.transfers", "t1", "payments.alice", "payments.bob", "250")
+			}
+			require.Equal(t, strings.Repeat("{\"AMOUNT\":1250}\n", 2), admin.requireSuccess(binaryPath, "read", "payments.ledger"))
+			require.Equal(t, "-250\n", admin.requireSuccess(binaryPath, "read", "payments.alice"))
+			require.Equal(t, "250\n", admin.requireSuccess(binaryPath, "read", "payments.bob"))
 		})
 	}
 }
