@@ -29,7 +29,7 @@ build_binary() {
 copy_documents() {
   mkdir -p "$1"
   git ls-files -z README.md CHANGELOG.md LICENSE docs examples 'api/weir/v1/*.proto' 'api/weir/v1/*.json' tools/googleapis \
-    packaging/weir.service packaging/weir.yaml packaging/prometheus/alerts.yml |
+    packaging/weir.service packaging/weir.yaml packaging/prometheus/alerts.yml packaging/grafana/dashboard.json |
     xargs --null cp --parents --target-directory="$1"
 }
 

@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader"
+      - alert: WeirReplicasDiverged
+        expr: weir_replicas_diverged > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped, because their logs have two histories"
       - alert: WeirLogsWithoutSpare
         expr: sum by (job) (weir_logs_without_spare) > 0
         for: 5m
@@ -115,6 +120,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: WeirCertificateAlmostExpired
+        expr: weir_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 3 days"
+      # A node with an object store makes requests when it starts.
+      - alert: WeirNoBackup
+        expr: sum by (job) (weir_backup_requests_total) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node has an object store, so a deletion or the loss of the disks is final"
       - alert: WeirBackupFailing
         expr: weir_backup_failing > 0
         for: 5m

@@ -49,6 +49,17 @@ func TestMetrics(t *testing.T) {
 		}
 	})
 
+	t.Run("each query of the dashboard uses existing metrics", func(t *testing.T) {
+		dashboard := readFile(t, "packaging/grafana/dashboard.json")
+		selectors := regexp.MustCompile(`(\w+)\{job=`).FindAllStringSubmatch(dashboard, -1)
+		require.GreaterOrEqual(t, len(selectors), strings.Count(dashboard, `"expr"`))
+		for _, selector := range selectors {
+			const scrapeMetric = "up"
+			isServed := regexp.MustCompile(`\n` + selector[1] + `\b`).MatchString(metrics)
+			assert.True(t, isServed || selector[1] == scrapeMetric, "no metric is named %s", selector[1])
+		}
+	})
+
 	t.Run("the number of series is bounded whatever the number of logs and consumers", func(t *testing.T) {
 		weir, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 		require.NoError(t, err)

@@ -26,8 +26,8 @@ function loadCluster(manifestVariable) {
   return {
     nodes,
     url: `${ca_cert ? "https" : "http"}://${nodes[0]?.http_address}/`,
-    /** @param {string} command */
-    runCommand: (command) => execFileSync(getVariable("BINARY_PATH"), command.split(" "), { env, encoding: "utf8" }).trim(),
+    /** @type {(command: string, input?: string | Buffer) => string} */
+    runCommand: (command, input = "") => execFileSync(getVariable("BINARY_PATH"), command.split(" "), { env, input, encoding: "utf8" }).trim(),
     /** @param {string} command */
     startCommand: (command) => spawn(getVariable("BINARY_PATH"), command.split(" "), { env, stdio: "ignore" }),
   };
@@ -101,6 +101,51 @@ test("a secured cluster shows nothing without a monitor token", async (context) 
   secureCluster.runCommand("token revoke dashboard");
   await waitForText(page, "#health", "token required");
   assert.equal(await page.locator("#report").isVisible(), false);
+});
+
+test("a log's row opens its replicas, cursors and newest records for a token with the right", async (context) => {
+  const markup = "<img/src=x><b>bold</b>";
+  secureCluster.runCommand("log create orders invoices --protected");
+  const values = [...Array.from({ length: 30 }, (_, index) => `{"order":${index}}`), markup, "\x1b\xff", "x".repeat(5000)];
+  secureCluster.runCommand("append orders", Buffer.from(values.join("\n"), "latin1"));
+  secureCluster.runCommand("append invoices", "first\nsecond");
+  secureCluster.runCommand("cursor set orders ledger 3");
+  secureCluster.runCommand("cursor set invoices ledger 0");
+  secureCluster.runCommand(`cursor set orders ${markup} 33`);
+  const page = await createPage(context, secureCluster.url);
+  /** @param {string} grant */
+  const openLogWithGrant = async (grant) => {
+    await page.getByLabel("Token").fill(secureCluster.runCommand(`token create viewer --grant ${grant}`));
+    await page.getByRole("button", { name: "Sign in" }).click();
+    await waitForText(page, "#consumers tr", /^ledger23230orders$/);
+    await waitForText(page, "#consumers td", markup);
+    await saveScreenshot(page, "usage");
+    await page.locator("#largest-logs tr", { hasText: /^orders5.* KiB33$/ }).locator("td").last().click();
+  };
+  await page.goto("/");
+  await openLogWithGrant("monitor");
+  await waitForText(page, "#details-records", "Not shown: token");
+  await waitForText(page, "#details-cursors", "lacks the read right");
+  assert.equal(await page.locator("dialog td").count(), 0);
+  secureCluster.runCommand("token revoke viewer");
+
+  await openLogWithGrant("read");
+  await waitForText(page, "#details-summary", "next offset 33 · protected");
+  await waitForText(page, "#details-replicas tr", "leaderreplicating");
+  await waitForText(page, "#details-cursors tr", /^ledger330$/);
+  await waitForText(page, "#details-records tr", /^23.*{"order":23}$/);
+  const shownValues = await page.locator("#details-records td:last-child").allTextContents();
+  assert.deepEqual(shownValues.slice(0, 4), [`${"x".repeat(256)}… (4.88 KiB)`, "0x1bff", markup, `{"order":29}`]);
+  assert.equal(shownValues.length, 10);
+  assert.equal(await page.locator("img, b").count(), 0);
+  await saveScreenshot(page, "log-details");
+  secureCluster.runCommand("append orders", "later");
+  await page.getByRole("button", { name: "Reload" }).click();
+  await waitForText(page, "#details-records tr", /^33.*later$/);
+
+  secureCluster.runCommand("token revoke viewer");
+  await waitForText(page, "#health", "token required");
+  assert.equal(await page.locator("dialog td").count(), 0);
 });
 
 test("text from the cluster stays text", async (context) => {

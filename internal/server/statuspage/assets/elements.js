@@ -40,7 +40,8 @@ export function createSvgElement(tagName, attributes, ...children) {
  * @typedef {object} Column
  * @property {string} title
  * @property {(row: Row) => string} getText
- * @property {"number" | "prose"} [layout]
+ * @property {"number" | "prose" | "payload"} [layout]
+ * @property {boolean} [isLogName] The cell is a button that opens the log.
  * @property {(row: Row) => string} [getSeverity]
  */
 
@@ -54,9 +55,11 @@ export function createSvgElement(tagName, attributes, ...children) {
 export function renderTable(sectionSelector, columns, rows) {
   const headerCells = columns.map((column) => createElement("th", column.layout ?? "", column.title));
   const bodyRows = rows.map((row) => {
-    const cells = columns.map((column) =>
-      createElement("td", `${column.layout ?? ""} ${column.getSeverity?.(row) ?? ""}`, column.getText(row) || "-"),
-    );
+    const cells = columns.map((column) => {
+      const text = column.getText(row) || "-";
+      const content = column.isLogName ? createElement("button", "log-name", text) : text;
+      return createElement("td", `${column.layout ?? ""} ${column.getSeverity?.(row) ?? ""}`, content);
+    });
     return createElement("tr", "", ...cells);
   });
   const table = createElement("table", "", createElement("tr", "", ...headerCells), ...bodyRows);
@@ -64,6 +67,8 @@ export function renderTable(sectionSelector, columns, rows) {
   const container = findElement(`${sectionSelector} .table`);
   // Leaving an unchanged table in place preserves the user's text selection.
   if (!table.isEqualNode(container.firstChild)) {
+    const focusedName = container.contains(document.activeElement) ? document.activeElement?.textContent : null;
     container.replaceChildren(table);
+    [...table.querySelectorAll("button")].find((button) => button.textContent === focusedName)?.focus({ preventScroll: true });
   }
 }

@@ -1,7 +1,7 @@
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
 const numberFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3, useGrouping: false });
 
-/** @param {number} count */
+/** @param {number | bigint} count */
 export function formatCount(count) {
   return count.toLocaleString("en-US");
 }

@@ -1,16 +1,18 @@
 import { findElement } from "./elements.js";
 import { formatCount, formatLatency, formatRate } from "./format.js";
+import { closeLogDetails } from "./log_details.js";
 import { updatePlots } from "./plots.js";
-import { AccessError, checkLiveness, fetchStatus } from "./status.js";
+import { AccessError, TOKEN_STORAGE_KEY, checkLiveness, fetchJson } from "./status.js";
 import { renderTables } from "./tables.js";
+import { updateUsage } from "./usage.js";
 
 /** @import { ClusterStatus } from "./status.js" */
 
-const TOKEN_STORAGE_KEY = "weir.token";
 // A status call visits every replica, so a large cluster is polled less often.
 const IDLE_TIME_PER_REQUEST_TIME = 4;
 const MIN_POLL_DELAY_MS = 1000;
 const MAX_POLL_DELAY_MS = 5000;
+const USAGE_INTERVAL_MS = 5000;
 // Their sum bounds the time until the page shows that its own node hangs.
 const LIVENESS_INTERVAL_MS = 1000;
 const LIVENESS_TIMEOUT_MS = 1500;
@@ -76,6 +78,7 @@ async function requestToken(refusal) {
   sessionStorage.removeItem(TOKEN_STORAGE_KEY);
   findElement("#summary").textContent = "";
   report.hidden = true;
+  closeLogDetails();
   tokenForm.hidden = false;
   const input = /** @type {HTMLInputElement} */ (findElement("#token"));
   input.focus();
@@ -90,7 +93,7 @@ async function pollStatus() {
     const startMs = performance.now();
     try {
       const logSearch = searchInput.value.trim();
-      showStatus(await fetchStatus(sessionStorage.getItem(TOKEN_STORAGE_KEY), logSearch), logSearch);
+      showStatus(await fetchJson("v1/status", { logSearch }), logSearch);
     } catch (error) {
       if (error instanceof AccessError) {
         await requestToken(error);
@@ -100,6 +103,21 @@ async function pollStatus() {
     }
     const idleMs = (performance.now() - startMs) * IDLE_TIME_PER_REQUEST_TIME;
     await new Promise((resolve) => setTimeout(resolve, Math.min(Math.max(idleMs, MIN_POLL_DELAY_MS), MAX_POLL_DELAY_MS)));
+  }
+}
+
+// It has a loop of its own, so that a slow call does not delay the status.
+async function pollUsage() {
+  let shownSearch = "";
+  for (let dueMs = 0; ; await new Promise((resolve) => setTimeout(resolve, MIN_POLL_DELAY_MS / 4))) {
+    const startMs = performance.now();
+    if (report.hidden) {
+      dueMs = 0;
+    } else if (startMs >= dueMs || searchInput.value.trim() !== shownSearch) {
+      shownSearch = searchInput.value.trim();
+      await updateUsage(shownSearch);
+      dueMs = performance.now() + Math.max(USAGE_INTERVAL_MS, (performance.now() - startMs) * IDLE_TIME_PER_REQUEST_TIME);
+    }
   }
 }
 
@@ -114,4 +132,4 @@ async function watchLiveness() {
 }
 
 tokenForm.addEventListener("submit", (event) => event.preventDefault());
-await Promise.all([pollStatus(), watchLiveness()]);
+await Promise.all([pollStatus(), pollUsage(), watchLiveness()]);

@@ -67,18 +67,21 @@
  * @property {number} remainingSeconds
  */
 
+export const TOKEN_STORAGE_KEY = "weir.token";
 const REQUEST_TIMEOUT_MS = 10_000;
 
 /** The node refused the token, or requires one. */
 export class AccessError extends Error {}
 
 /**
- * @param {string | null} token
- * @param {string} logSearch
- * @returns {Promise<ClusterStatus>}
+ * Sends a GET request with the stored token, and with the parameters that are not empty.
+ * @param {string} path
+ * @param {Record<string, string>} parameters
  */
-export async function fetchStatus(token, logSearch) {
-  const response = await fetch(`v1/status${logSearch && `?${new URLSearchParams({ logSearch })}`}`, {
+export async function fetchJson(path, parameters = {}) {
+  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  const query = String(new URLSearchParams(Object.entries(parameters).filter(([, value]) => value)));
+  const response = await fetch(`${path}${query && `?${query}`}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

@@ -18,7 +18,7 @@ const LOG_SEVERITIES = { failing: "critical", lagging: "warning" };
 
 /** @type {Column<LogStatus>[]} */
 const LOG_COLUMNS = [
-  { title: "Log", getText: (log) => log.name },
+  { title: "Log", getText: (log) => log.name, isLogName: true },
   { title: "Health", getText: (log) => log.health, getSeverity: (log) => LOG_SEVERITIES[log.health] ?? log.health },
   { title: "Misses/s", layout: "number", getText: (log) => formatRate(log.missedPerSecond) },
   { title: "Lag", layout: "number", getText: (log) => (log.isLagUnknown ? "unknown" : formatBytes(Number(log.lagBytes))) },
@@ -32,7 +32,7 @@ const LOG_COLUMNS = [
 
 /** @type {Column<Recovery>[]} */
 const RECOVERY_COLUMNS = [
-  { title: "Log", getText: (recovery) => recovery.log },
+  { title: "Log", getText: (recovery) => recovery.log, isLogName: true },
   { title: "Node", getText: (recovery) => recovery.node },
   { title: "Source", getText: (recovery) => recovery.sourceNode },
   { title: "To copy", layout: "number", getText: (recovery) => formatBytes(Number(recovery.remainingBytes)) },
