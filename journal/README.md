@@ -16,6 +16,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Holders, loans and the return of a node](loans.md)
 - [A standby: the history of a voter on a busy disk](standby.md)
 - [Idempotency keys in files](key-files.md)
+- [Idempotency keys in the backup](key-objects.md)
 - [Restored, absent and damaged data directories](restored-directories.md)
 - [Fencing former owners: deletion and forced recovery](fencing.md)
 - [An offset is never used twice](offset-reuse.md)

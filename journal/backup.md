@@ -162,8 +162,7 @@ three hours. It now uses the committed retention. And it proposed the same marks
 
 In this order:
 
-1. **Key objects.** A leader uploads each key file to `keys/LOG/HISTORY/`, and a third mark records how far they reach. `keyfiles.Manager.OpenRequest` serves listings and files. Their checksums bind the log's ID, so a restore rewrites them.
-   Retention must then wait for that mark too. Until then a replica rebuilds the files from its frames, and `AppliedState.EndHistory` forgets the keys of removed records.
+1. **Key objects** are [built](key-objects.md).
 2. **The store as a `fetcher.Source`.** `bucket.Stream.ReadFrames` is `FetchFrames`. A byte is found by listing its group of 16 GiB, and an offset or a time by a binary search over groups. A lookup by key
    needs each segment's index: upload the `.idx` file as `indexes/LOG/...` when a segment is sealed, and keep only its filter's location in the manifest's 24 reserved bytes. Open the next objects ahead; one at a time gives 140 MB/s.
 3. **Restore in place.** Voters install the origin as a tail, whose history is one missing range with the origin as its source. H1 must count that range as in the object store, and a leader that lacks history must not hand over for it.

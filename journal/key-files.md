@@ -222,8 +222,6 @@ with ten times the keys it will probably miss appends. Followers should keep the
 - An import resumes after a broken connection, but not after a restart or from another peer. The largest file has an eighth of a log's window.
 - One damaged block takes its whole file out of use, so two damaged copies do not make a good one.
 - The predicted growth is in memory, and starts from zero after a restart.
-- An entry's key is XXH3-128 and its payload's hash XXH3-64, as in v0.3.0. A publisher that chooses collisions can make its own log drop its append. The key's text would
-  remove that, at 30 or more bytes per key.
 
 ## Independent test
 
@@ -247,13 +245,42 @@ no room for a second copy. At the end it repeated every key. It reported the mis
 | A restore stored 55 of 60 repeats to a trimmed log again, and said nothing | It warns. The keys are still lost |
 | A node of v0.3.0 sends no `original_offset`, which then reads as 0 | In the changelog |
 | The status said that a replica without key files "lacks 0 bytes of history" | It names them |
-| While a search cannot succeed, appends without a key and cursor updates took 0.9 s, behind keyed ones | Open. Letting them pass needs a queue for each publisher, and refusing after one failed search would turn a peer's restart into `BUSY` |
+| While a search cannot succeed, appends without a key and cursor updates took 0.9 s, behind keyed ones | After 10 ms, the leader scans its queue and proposes the appends of other producers. Refusing after one failed search would turn a peer's restart into `BUSY` |
 
 That refusal can be needless. A replica removes expired files before a checkpoint has their floor, so one that crashes just then lacks them until
 it learns of the commit. With a window of 3 s and a shorter retention, 4 of 18 recoveries needed `--from`. A day's floor rises every 90 minutes.
 
 The test that replaced `TestLongIdempotencyWindowIsReportedAndCanBeLowered` left the refusal of keys and the problem `idempotency-keys` untested.
 `TestKeysThatCannotMoveToFilesAreRefusedAndReported` covers them again.
+
+## The hash of a key
+
+v0.3.0 hashes a key with XXH3-128, whose collisions can be constructed. Whoever chooses keys and payloads could thus make a log drop an append. An upgraded log uses 128 bits of SHA-256:
+a collision with a given key takes 2^128 steps, and one between two chosen keys 2^64. The payload's hash stays XXH3-64, because it only tells a repeat from a conflict of the same key.
+
+The keys of v0.3.0 have only their XXH3. While one may be live, the leader searches for both hashes, in its memory and its files, and passes a legacy match in the entry like one from a file. That
+needs no new format: the set of legacy keys is final once the upgrade entry is sequenced. So a leader that does not yet know whether its next entry follows the upgrade entry, or which keys precede that, lets keyed appends wait for
+one commit. A log that never had a key waits for nothing, and searches once.
+
+| Option that lost | Why |
+|---|---|
+| The key's text in the file | 30 or more bytes per key, and blocks of variable size |
+| Keep XXH3 for the lookup, and put a secretly keyed hash of the key into the payload's hash | A collision still refuses a payment, and the secret must survive every salvage |
+| Both hashes in each entry | 16 bytes, a flag, and a second lookup on every replica |
+
+## Late appends
+
+A new leader refused a keyed append that was sent over a second before its term, because it did not know the earlier windows. The state knows which keys have expired, and log time is never faster than a clock. So the append is now
+in time if no key younger than it has expired, once the leader has sequenced the earlier terms. The first version stored a key twice in `TestDelayedKeyedAppendIsRefusedByALeaderThatHasJustStarted`: a forwarder
+reports every time before the leader's start as the same, so such an append has no known age, and is still refused.
+
+## Forced recoveries
+
+A recovery verified the key files only of a running replica. A survivor without a WAL, or one that could not start, now gets them from the reachable replicas first, into the directory that its salvage adopts. The required range is that of its checkpoint, or else
+of a peer. With neither, a missing first file looks like an expired one. The response and the command report a loss that `--from` accepts.
+
+One run in about 660 had lost keys without a refusal. The guess was that the verification used a state that the replica had yet to publish. But that happens in its first iteration, and 1,600 further runs did not fail. A replica that had not started at all was
+skipped too. Both now make the command ask for a repetition, so no state of a replica passes unverified; which of them that run met is not known.
 
 ## Options that lost
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -22,6 +23,9 @@ import (
 
 // keyQueueDivisor is the part of budget.KeyFilters that is for the keys that wait for their write.
 const keyQueueDivisor = 12
+
+// ErrReplicaStarting is an error of RepairKeyFiles that shows no loss.
+var ErrReplicaStarting = errors.New("the replica is still starting, so its idempotency keys cannot be verified; repeat the command")
 
 func (n *Node) openKeyFiles() (err error) {
 	path := filepath.Join(n.config.Directory, keyfiles.DirectoryName)
@@ -63,12 +67,50 @@ func (n *Node) verifyKeyFiles(ctx context.Context, log ids.LogID, class iosched.
 	return 0, nil
 }
 
-// RepairKeyFiles is keyfiles.Log.Repair for the replica of log, if there is one.
-func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID) error {
-	if files := n.keyFiles.FindLog(log); files != nil {
-		return files.Repair(ctx)
+// RepairKeyFiles is keyfiles.Log.Repair for the node's replica of log. Without a running one, it repairs the files beside the log's store
+// from peers, which are replicas of other nodes.
+func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID, peers ...ids.ReplicaID) error {
+	var hasState, isPublished bool
+	err := n.InspectReplica(ctx, log, false, func(r *replica.Replica) {
+		hasState, isPublished = r.Status().LastIndex > 0, r.HasPublishedKeyFiles()
+	})
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	return nil
+	if files := n.keyFiles.FindLog(log); err == nil && hasState && isPublished && files != nil {
+		return files.Repair(ctx)
+	} else if err == nil && hasState {
+		return ErrReplicaStarting
+	}
+	stored, err := n.describeStoredKeys(log, err == nil)
+	if err != nil {
+		return err
+	}
+	return n.keyFiles.RepairStoredLog(ctx, stored, func(attempt func(keyfiles.Fetch) error) error {
+		return n.fetcher.FetchFilesFrom(ctx, log, peers, iosched.Snapshot, func(fetch fetcher.FileFetch) error { return attempt(fetch) })
+	})
+}
+
+// describeStoredKeys fails for a replica that neither runs nor has failed to start, because the keys that it requires are not known yet.
+func (n *Node) describeStoredKeys(log ids.LogID, hasEmptyReplica bool) (stored keyfiles.StoredLog, err error) {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	stored.Log = log
+	if config := n.findRestartConfig(log); config != nil {
+		state, err := sequencer.DecodeAppliedState(config.Checkpoint.Sequencer)
+		if err != nil {
+			return stored, err
+		}
+		stored.StoppedID = config.ID
+		stored.State = replica.KeyFileState{
+			Nonce: state.KeyFileNonce(), Floor: state.KeyFloor(), End: state.RecentKeyFloor(), Term: config.HardState.Term,
+		}
+	} else if !hasEmptyReplica && n.findHostedID(log) != 0 && !slices.Contains(n.ListDamagedLogs(), log) {
+		return stored, ErrReplicaStarting
+	}
+	extent, err := n.engine.FindStoredExtent(log)
+	stored.FirstOffset = extent.Start.Offset
+	return stored, err
 }
 
 // acceptKeyLoss precedes a forced recovery of the local replica of log; see keyfiles.Log.AcceptLoss.

@@ -2479,8 +2479,11 @@ type RecoverLogResponse struct {
 	RestoredLogs []*RestoredLog `protobuf:"bytes,6,rep,name=restored_logs,json=restoredLogs,proto3" json:"restored_logs,omitempty"`
 	// The records that the recovery leaves out because they are unverified, by node. With from_node, only those of that node.
 	UnverifiedRecords []*UnverifiedRecords `protobuf:"bytes,7,rep,name=unverified_records,json=unverifiedRecords,proto3" json:"unverified_records,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With from_node: that node lacks idempotency keys of removed records, so their repeats are stored again. Without confirm, the
+	// recovery may still get them from another replica.
+	LosesIdempotencyKeys bool `protobuf:"varint,8,opt,name=loses_idempotency_keys,json=losesIdempotencyKeys,proto3" json:"loses_idempotency_keys,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoverLogResponse) Reset() {
@@ -2560,6 +2563,13 @@ func (x *RecoverLogResponse) GetUnverifiedRecords() []*UnverifiedRecords {
 		return x.UnverifiedRecords
 	}
 	return nil
+}
+
+func (x *RecoverLogResponse) GetLosesIdempotencyKeys() bool {
+	if x != nil {
+		return x.LosesIdempotencyKeys
+	}
+	return false
 }
 
 // UnverifiedRecords counts the intact records of a node that damage separates from every trusted hash. A recovery moves
@@ -5402,7 +5412,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
-	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xf0\x02\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\xa6\x03\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -5411,7 +5421,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\x129\n" +
 	"\x16unverified_next_offset\x18\x05 \x01(\x04H\x00R\x14unverifiedNextOffset\x88\x01\x01\x129\n" +
 	"\rrestored_logs\x18\x06 \x03(\v2\x14.weir.v1.RestoredLogR\frestoredLogs\x12I\n" +
-	"\x12unverified_records\x18\a \x03(\v2\x1a.weir.v1.UnverifiedRecordsR\x11unverifiedRecordsB\x19\n" +
+	"\x12unverified_records\x18\a \x03(\v2\x1a.weir.v1.UnverifiedRecordsR\x11unverifiedRecords\x124\n" +
+	"\x16loses_idempotency_keys\x18\b \x01(\bR\x14losesIdempotencyKeysB\x19\n" +
 	"\x17_unverified_next_offset\"J\n" +
 	"\x11UnverifiedRecords\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +

@@ -46,6 +46,9 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 					"the recovery needs --from unless another replica repairs it)", *response.UnverifiedNextOffset)
 			}
 			details := formatUnverifiedRecords(response) + formatRestoredLogs(response)
+			if response.LosesIdempotencyKeys {
+				details += "\nthat replica lacks idempotency keys of records that retention has removed, so their repeats may be stored again"
+			}
 			if !response.Recovered {
 				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
 					"%d on may be lost%s: repeat the command with --yes to recover from it%s",

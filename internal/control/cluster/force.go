@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -54,10 +55,11 @@ func (s *session) reportRecords(
 		} else if err != nil {
 			return nil, err
 		}
-		// The recovery logs the keys whose loss it accepts.
-		if err := s.node.RepairKeyFiles(ctx, log); err != nil && !request.AcceptDamage {
+		err = s.node.RepairKeyFiles(ctx, log, s.listPeerReplicas(log, sources)...)
+		if err != nil && (!request.AcceptDamage || errors.Is(err, node.ErrReplicaStarting)) {
 			return nil, err
 		}
+		response.LacksKeys = err != nil
 	}
 	offsets, err := s.node.FindStoredOffsets(log)
 	response.NextOffset, response.ReplicaNextOffset = offsets.Store, offsets.Replica
@@ -76,6 +78,18 @@ func (s *session) reportRecords(
 		}
 	}
 	return response, err
+}
+
+// listPeerReplicas returns the replicas of log on those of nodes that are not this one.
+func (s *session) listPeerReplicas(log ids.LogID, nodes []ids.NodeID) (replicas []ids.ReplicaID) {
+	if entry := s.Catalog().Log(log); entry != nil {
+		for id := range entry.Replicas() {
+			if id.Node() != s.NodeID() && slices.Contains(nodes, id.Node()) {
+				replicas = append(replicas, id)
+			}
+		}
+	}
+	return replicas
 }
 
 // listUnverifiedRuns only logs an error, because the choice of the survivor does not depend on its result.

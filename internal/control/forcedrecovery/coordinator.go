@@ -53,10 +53,10 @@ func (c *Coordinator) FindStoredOffsets(
 }
 
 // RepairSurvivor verifies the records of log on the node id, and repairs them from the other nodes of sources. Damage
-// that remains is an error unless acceptsDamage is set, and then the result is its first offset.
+// that remains is an error unless acceptsDamage is set, and then the result has its DamagedOffset and LacksKeys.
 func (c *Coordinator) RepairSurvivor(
 	ctx context.Context, log ids.LogID, id ids.NodeID, sources []ids.NodeID, acceptsDamage bool,
-) (damagedOffset *uint64, err error) {
+) (*clusterv1.FindStoredOffsetResponse, error) {
 	client, err := c.Dial(id)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (c *Coordinator) RepairSurvivor(
 			"or choose a node with --from, which accepts its damage: %s",
 			catalog.ErrPrecondition, c.Cache.State().NodeName(id), status.Convert(err).Message())
 	}
-	return response.DamagedOffset, nil
+	return response, nil
 }
 
 // ForceSoleVoter rebuilds a log from recovery.Survivor, which is an existing replica or the log's next one. Every other

@@ -85,6 +85,7 @@ var (
 // Timing says when an append may be proposed.
 type Timing struct {
 	// SendTime and Deadline are on the host's clock. SendTime matters only for an append with an idempotency key.
+	// One from before the start of the replica may stand for any earlier time.
 	SendTime, Deadline time.Duration
 	// MinKeyWindow, if not 0, is the time for which the client relies on the key to deduplicate its attempts.
 	MinKeyWindow time.Duration
@@ -97,6 +98,7 @@ type waitingAppend struct {
 	arrivalTime time.Duration
 	// keySearch is valid for a proposal if it reaches getRequiredKeyEnd.
 	keySearch sequencer.KeySearch
+	legacyKey legacyKey
 }
 
 // computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
@@ -129,11 +131,11 @@ type admissionState struct {
 
 // Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
 func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
-	r.ProposeWithTiming(data, Timing{SendTime: r.host.Now(), Deadline: deadline}, token)
+	r.ProposeWithTiming(data, sequencer.KeyHash{}, Timing{SendTime: r.host.Now(), Deadline: deadline}, token)
 }
 
-// ProposeWithTiming is Propose for a request from a client.
-func (r *Replica) ProposeWithTiming(data []byte, timing Timing, token Token) {
+// ProposeWithTiming is Propose for a request from a client. legacyHash is sequencer.HashLegacyKey of its idempotency key.
+func (r *Replica) ProposeWithTiming(data []byte, legacyHash sequencer.KeyHash, timing Timing, token Token) {
 	var payload sequencer.Payload
 	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
 	if (int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt()) || payload.Decode(data) != nil {
@@ -146,6 +148,9 @@ func (r *Replica) ProposeWithTiming(data []byte, timing Timing, token Token) {
 	}
 	now := r.host.Now()
 	request := waitingAppend{Timing: timing, data: data, token: token, arrivalTime: now}
+	if payload.HasKey() {
+		request.legacyKey = legacyKey{hash: legacyHash, currentHash: payload.Key}
+	}
 	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
 		refused = r.tryPropose(now, &request, &payload)
@@ -166,8 +171,12 @@ func (r *Replica) ProposeWithTiming(data []byte, timing Timing, token Token) {
 
 func (r *Replica) popWaiting() waitingAppend {
 	request := r.admission.waiting.pop()
-	r.account.SetUsed(credit.Waiting, r.account.Used(credit.Waiting)-int64(len(request.data))-waitingOverheadBytes)
+	r.releaseWaiting(&request)
 	return request
+}
+
+func (r *Replica) releaseWaiting(request *waitingAppend) {
+	r.account.SetUsed(credit.Waiting, r.account.Used(credit.Waiting)-int64(len(request.data))-waitingOverheadBytes)
 }
 
 // admitWaiting proposes or refuses the waiting appends in order of arrival.
@@ -183,6 +192,7 @@ func (r *Replica) admitWaiting(now time.Duration) {
 			r.scheduleTick(min(waitDeadline, now+admissionPollInterval))
 			if refused == refuseKeySearch {
 				r.startKeySearch(now)
+				r.admitBehindKeySearch(now)
 			}
 			return
 		}
@@ -198,15 +208,22 @@ func (r *Replica) admitWaiting(now time.Duration) {
 
 // computeProposalDeadline returns when request is too late. A repeat of its idempotency key can be stored at any time
 // after request.SendTime, and be forgotten after the shortest window that the log has had since then.
-func (r *Replica) computeProposalDeadline(request *waitingAppend, payload *sequencer.Payload) time.Duration {
+func (r *Replica) computeProposalDeadline(now time.Duration, request *waitingAppend, payload *sequencer.Payload) time.Duration {
 	if !payload.HasKey() {
 		return request.Deadline
 	}
 	window := sequencer.MinKeyWindow
-	if request.SendTime >= r.maintenance.windowStartTime {
+	// Log time is never faster than a clock, so the state shows whether a key that is younger than the request has expired.
+	isAgeKnown := request.SendTime >= r.creationTime && r.state.IsUpgraded()
+	if request.SendTime >= r.maintenance.windowStartTime || (isAgeKnown && r.state.HasKeysOfPeriod(now-request.SendTime)) {
 		window = max(window, r.computeKeyWindow())
 	}
 	return min(request.Deadline, request.SendTime+window)
+}
+
+// isOlderThanWindow reports whether only the log's state, and no window of this leader, can show that request is not late.
+func (r *Replica) isOlderThanWindow(now time.Duration, request *waitingAppend, payload *sequencer.Payload) bool {
+	return payload.HasKey() && request.SendTime < r.maintenance.windowStartTime && now >= request.SendTime+sequencer.MinKeyWindow
 }
 
 // checkKeyWindow enforces request.MinKeyWindow. It must follow proposeSettings.
@@ -224,9 +241,13 @@ func (r *Replica) checkKeyWindow(request *waitingAppend) refusal {
 }
 
 func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
-	isSearched := !r.isLeader() || r.completeKeySearch(request, payload)
-	size := int64(len(request.data) + request.keySearch.SizeBytes())
-	if refused := r.checkAdmission(now, size, r.computeProposalDeadline(request, payload), payload); refused.code != CodeOK {
+	isSearched := !r.isLeader() || r.completeKeySearch(request, nil)
+	keySearch := r.getKeySearch(request)
+	if !r.state.IsUpgraded() && r.state.ContainsKey(request.legacyKey.hash) {
+		payload.Key = request.legacyKey.hash // A repeat needs no memory.
+	}
+	size := int64(len(request.data) + keySearch.SizeBytes())
+	if refused := r.checkAdmission(now, size, r.computeProposalDeadline(now, request, payload), payload); refused.code != CodeOK {
 		return refused
 	}
 	if !r.proposeSettings(now) || (payload.NeedsUpgrade() && !r.canUpgrade()) {
@@ -235,6 +256,9 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	if refused := r.checkKeyWindow(request); refused.code != CodeOK {
 		return refused
 	}
+	if !r.selectKeyHash(request, payload) || (r.isOlderThanWindow(now, request, payload) && !r.hasSequencedEarlierTerms()) {
+		return refuseHandover
+	}
 	if !isSearched {
 		return refuseKeySearch
 	}
@@ -242,7 +266,7 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	if payload.HasKey() && r.canRecordKeyWindow() {
 		sequencer.RecordKeyWindow(request.data)
 	}
-	index, err := r.core.Propose(raft.EntryClient, sequencer.AttachKeySearch(request.data, &request.keySearch))
+	index, err := r.core.Propose(raft.EntryClient, sequencer.AttachKeySearch(request.data, &keySearch))
 	if err != nil {
 		sequencer.DetachKeySearch(request.data)
 		return refuseHandover

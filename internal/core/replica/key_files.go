@@ -74,6 +74,8 @@ type keyFileState struct {
 	checkTime, fileTime time.Duration
 	// searchTime is the earliest time of the next KeyFiles.Search, or NoDeadline while one runs.
 	searchTime time.Duration
+	// passTime is the earliest time of the next admitBehindKeySearch.
+	passTime time.Duration
 }
 
 // GetKeyFileState returns what the sequenced entries require of the key files.
@@ -82,6 +84,12 @@ func (r *Replica) GetKeyFileState() KeyFileState {
 		Nonce: r.state.KeyFileNonce(), Floor: r.state.KeyFloor(), End: r.state.KeyFileEnd(), Window: r.state.Settings().KeyWindow,
 		HistoryNonce: r.state.HistoryNonce(), Term: r.core.Term(), IsLeader: r.isLeader(), IsDeferred: r.defersHistory(),
 	}
+}
+
+// HasPublishedKeyFiles reports whether KeyFiles.Update has had the result of GetKeyFileState, unless that requires no file.
+func (r *Replica) HasPublishedKeyFiles() bool {
+	state, published := r.GetKeyFileState(), r.keyFiles.published
+	return state.Nonce == 0 || (state.Nonce == published.Nonce && state.Floor == published.Floor && state.End == published.End)
 }
 
 // updateKeyFiles must follow each control entry, because the next one may drop the keys that this one asks to file.

@@ -75,7 +75,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		l.isBacklogged = false
 		l.imports = nil
 		r.membership = membershipState{}
-		r.maintenance = maintenanceState{termStartTime: now, windowStartTime: now}
+		r.maintenance = maintenanceState{termStartTime: now, termStartIndex: r.core.LastIndex(), windowStartTime: now}
 		r.recovery.throttle = writeThrottle{}
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
 	}

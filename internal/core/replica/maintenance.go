@@ -21,6 +21,10 @@ const searchTimeout = 5 * time.Second
 // maintenanceState is reset with each term. The zero value plans at once.
 type maintenanceState struct {
 	termStartTime, planTime time.Duration
+	// termStartIndex is at least the last entry of the earlier terms.
+	termStartIndex uint64
+	// legacyKeyIndex is at least this leader's last entry with a legacy hash.
+	legacyKeyIndex uint64
 	// proposedIndex is the last control entry of this leader.
 	proposedIndex uint64
 	// proposedKeyFloor is the last floor of the recent keys that this leader has proposed.

@@ -71,6 +71,7 @@ type Replica struct {
 
 	state          sequencer.State
 	sequencedIndex uint64
+	creationTime   time.Duration
 	// replayIndex is the last index at the start. The sequencer must load the payloads up to it from the WAL.
 	replayIndex uint64
 	// decisions belongs to the entries in (apply.appliedIndex, sequencedIndex].
@@ -120,6 +121,7 @@ func New(config Config, host Host) (*Replica, error) {
 			checkpointJitter: uint8(config.Seed),
 		},
 	}
+	r.creationTime = host.Now()
 	r.keyFiles.host = config.KeyFiles
 	r.account.SetDeltaBuffer(config.DeltaBuffer)
 	r.cache = config.Cache.NewMember((*coreHost)(r))

@@ -113,7 +113,7 @@ func (l *testLog) commitLegacyKeyEntry(random *rand.Rand) Result {
 	case 6:
 		l.keyWindow = time.Duration(windowSeconds) * time.Second
 	}
-	data := append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashKey(fmt.Sprint(random.IntN(200)))}), "value"...)
+	data := append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashLegacyKey(fmt.Sprint(random.IntN(200)))}), "value"...)
 	if random.IntN(100) == 0 {
 		setFlag(data, flagRecordsKeyWindow)
 	}

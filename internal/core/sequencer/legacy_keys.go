@@ -150,6 +150,11 @@ func (c *legacyKeyConversion) estimateCreationSeconds(expirySeconds uint32) int6
 	return min(int64(expirySeconds)+c.shiftSeconds, c.maxSeconds)
 }
 
+// MayHaveLegacyKeys reports whether the log is upgraded, and a key from before that may be live.
+func (s *logState) MayHaveLegacyKeys() bool {
+	return s.isUpgraded && s.legacyKeys.expiredSeconds < math.MaxUint32 && s.legacyKeys.maxSeconds >= s.computeMinKeySeconds()
+}
+
 // convertLegacyKeys is the part of the upgrade entry that concerns keys. With an unchanged window, each live key keeps its
 // expiry. If the keys had a shorter window than that of settings, they gain the difference.
 func (s *logState) convertLegacyKeys(settings Settings) {
@@ -164,6 +169,9 @@ func (s *logState) convertLegacyKeys(settings Settings) {
 		expiredSeconds: uint32(s.getKeyTime() / time.Second),
 		shiftSeconds:   int64(s.keyExtension.delaySeconds) - int64(formerSeconds),
 		maxSeconds:     int64(roundUpToSeconds(s.logTime)),
+	}
+	if s.lastKeyExpiry == 0 {
+		s.legacyKeys.expiredSeconds = math.MaxUint32 // The log has never had a key.
 	}
 	if s.keyCutoff.pendingSeconds != 0 {
 		// The stored expiries are out of order at the cutoff, so all keys count as new.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -140,8 +141,17 @@ type Producer struct {
 // KeyHash is the hash of an idempotency key. The zero value means no key.
 type KeyHash [16]byte
 
-// HashKey returns the hash of an idempotency key, or the zero hash if key is empty.
+// HashKey returns the first half of the SHA-256 of an idempotency key, or the zero hash if key is empty.
 func HashKey(key string) KeyHash {
+	if key == "" {
+		return KeyHash{}
+	}
+	digest := sha256.Sum256([]byte(key))
+	return KeyHash(digest[:])
+}
+
+// HashLegacyKey is HashKey for the entries before a log's upgrade entry. It does not resist chosen collisions.
+func HashLegacyKey(key string) KeyHash {
 	if key == "" {
 		return KeyHash{}
 	}
@@ -371,6 +381,12 @@ func (p *Payload) Decode(data []byte) error {
 
 // HasKey reports whether the append carries an idempotency key.
 func (h *Header) HasKey() bool { return h.Key != KeyHash{} }
+
+// SetKey replaces the idempotency key of p, which must have one, and that in data, from which p was decoded.
+func (p *Payload) SetKey(data []byte, hash KeyHash) {
+	p.Key = hash
+	copy(data[baseBytes:], hash[:])
+}
 
 // Stamp writes the leader's clocks, the batch hash, and the window and payload hash of an idempotency key, into data,
 // from which p was decoded. The leader calls it just before it proposes data. An upgraded log ignores keyWindow.

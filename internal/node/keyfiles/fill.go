@@ -30,10 +30,14 @@ func (l *Log) Repair(ctx context.Context) error {
 	if !errors.Is(err, keyindex.ErrNotCovered) && !errors.Is(err, keyindex.ErrCorrupt) {
 		return err
 	}
-	if err := l.fillMissingRanges(ctx, true); err != nil {
-		return fmt.Errorf("the replica lacks idempotency keys, whose repeats would be stored again: %w", err)
+	return wrapKeyLoss(l.fillMissingRanges(ctx, true))
+}
+
+func wrapKeyLoss(err error) error {
+	if err == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the replica lacks idempotency keys, whose repeats would be stored again: %w", err)
 }
 
 // fillMissingRanges prefers a peer, whose files are merged already.

@@ -28,6 +28,8 @@ const (
 	requestSearch
 	// requestVerification reports that a file has arrived damaged. Its answer is empty.
 	requestVerification
+	// requestState is answered with a stateAnswer, whatever the nonce and the term of the sender.
+	requestState
 )
 
 // maxAnswerBytes bounds an answer other than a file.
@@ -112,7 +114,8 @@ func (m *Manager) OpenRequest(ctx context.Context, log ids.LogID, request []byte
 	}
 	// A forced recovery keeps the nonce, and the two histories may have other keys at the same offsets.
 	set, state := l.set.Load(), l.getState()
-	if set == nil || state.Nonce != header.Nonce || !raft.IsSameTermGeneration(state.Term, header.Term) {
+	isSameHistory := state.Nonce == header.Nonce && raft.IsSameTermGeneration(state.Term, header.Term)
+	if set == nil || state.Nonce == 0 || (!isSameHistory && header.Kind != requestState) {
 		return nil, errNoFiles
 	}
 	var answer []byte
@@ -123,6 +126,8 @@ func (m *Manager) OpenRequest(ctx context.Context, log ids.LogID, request []byte
 		return l.openFile(ctx, set, &header)
 	case requestSearch:
 		answer, err = l.answerSearch(ctx, header.Offsets, request[headerBytes:])
+	case requestState:
+		answer, err = binary.Append(nil, byteOrder, stateAnswer{Nonce: state.Nonce, Term: state.Term, Floor: state.Floor, End: state.End})
 	case requestVerification:
 		l.requestVerification()
 	default:

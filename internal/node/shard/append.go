@@ -155,7 +155,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			timeoutStart = request.TimeoutStart.Sub(s.set.config.StartTime)
 		}
 		proposals = append(proposals, proposal{
-			log: request.Log, data: data,
+			log: request.Log, data: data, legacyKey: sequencer.HashLegacyKey(request.IdempotencyKey),
 			timing: replica.Timing{
 				SendTime: sendTime, Deadline: timeoutStart + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
 				MinKeyWindow: request.MinKeyWindow,

@@ -168,7 +168,7 @@ func (h *HostedReplica) run() {
 		}
 		for input := h.inputs.first; input != nil; input = input.next {
 			if p := input.proposal; p != nil {
-				r.ProposeWithTiming(p.data, p.timing, p.token)
+				r.ProposeWithTiming(p.data, p.legacyKey, p.timing, p.token)
 			} else if input.message.To == h.id {
 				h.inputs.isDeferrable = input.message.Flags.Has(raft.FlagDeferrable)
 				r.Step(input.message)

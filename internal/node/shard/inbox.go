@@ -6,6 +6,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
@@ -15,10 +16,11 @@ const itemOverheadBytes = 256
 
 // proposal is an encoded append or command on its way to a replica.
 type proposal struct {
-	log    ids.LogID
-	data   []byte
-	timing replica.Timing
-	token  replica.Token
+	log       ids.LogID
+	data      []byte
+	legacyKey sequencer.KeyHash
+	timing    replica.Timing
+	token     replica.Token
 }
 
 // inputs is the work for one iteration of a shard's event loop.

@@ -18,7 +18,14 @@ type FileFetch func(name []byte, handle func(data []byte) error) error
 // FetchFiles calls use for one node with a replica of log after another, until it returns nil. Otherwise it returns
 // ErrUnavailable or the error of ctx. The disk I/O of both ends has class.
 func (f *Fetcher) FetchFiles(ctx context.Context, log ids.LogID, class iosched.Class, use func(FileFetch) error) error {
-	sources := f.iterateSources(log, f.findPlacement(log))
+	return f.FetchFilesFrom(ctx, log, f.findPlacement(log).Replicas, class, use)
+}
+
+// FetchFilesFrom is FetchFiles from the given replicas of other nodes. It needs no local one.
+func (f *Fetcher) FetchFilesFrom(
+	ctx context.Context, log ids.LogID, replicas []ids.ReplicaID, class iosched.Class, use func(FileFetch) error,
+) error {
+	sources := f.iterateSources(log, Placement{Replicas: replicas})
 	sources.others = nil
 	return sources.tryEach(ctx, func(next *attempt) error {
 		return use(func(name []byte, handle func([]byte) error) error {

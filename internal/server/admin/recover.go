@@ -62,7 +62,7 @@ func (s *Service) recoverFromReplica(
 	}
 	response := &weirv1.RecoverLogResponse{
 		Node: state.NodeName(plan.Survivor.Node()), NextOffset: plan.Offset, UnreachableNodes: plan.unreachableNames,
-		UnverifiedRecords: plan.countUnverifiedRecords(state),
+		UnverifiedRecords: plan.countUnverifiedRecords(state), LosesIdempotencyKeys: plan.lacksKeys,
 	}
 	if !request.Confirm {
 		if plan.damagedOffset != nil && *plan.damagedOffset < plan.Offset {
@@ -100,15 +100,18 @@ func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *
 // operator accepts, so that the other replicas archive their copies of those records.
 func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID, acceptsDamage bool) error {
 	log := plan.view.log.ID
-	damagedOffset, err := s.cluster.Recovery.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
+	damage, err := s.cluster.Recovery.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
 	if log == ids.CatalogLog {
 		return nil // The catalog needs no records.
 	}
-	plan.damagedOffset = damagedOffset
-	if damagedOffset != nil && plan.isChosen {
-		plan.Offset = min(plan.Offset, *damagedOffset)
+	if err != nil {
+		return err
 	}
-	return err
+	plan.damagedOffset, plan.lacksKeys = damage.DamagedOffset, damage.LacksKeys
+	if plan.damagedOffset != nil && plan.isChosen {
+		plan.Offset = min(plan.Offset, *plan.damagedOffset)
+	}
+	return nil
 }
 
 // executeRecovery verifies and repairs the survivor of plan, and makes it the only voter.

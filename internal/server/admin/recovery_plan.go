@@ -29,6 +29,8 @@ type recoveryPlan struct {
 	endOffset uint64
 	// damagedOffset is nil unless verifySurvivor has found damage that remains.
 	damagedOffset *uint64
+	// lacksKeys means that verifySurvivor has found no copy of some idempotency keys.
+	lacksKeys bool
 	// isChosen means that the operator has named the survivor's node.
 	isChosen bool
 	// hasNewSuccessor means that recheckPlan has failed only because a node without a replica has started.

@@ -144,9 +144,10 @@ func (l *keyedLog) recoverLog(node *virtual.Node, name string) {
 }
 
 // recoverLogFrom accepts what survivor lacks.
-func (l *keyedLog) recoverLogFrom(survivor *virtual.Node) {
-	l.WaitUntil("the log is recovered", func(ctx context.Context) error {
-		_, err := survivor.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: survivor.Name})
+func (l *keyedLog) recoverLogFrom(survivor *virtual.Node) (response *weirv1.RecoverLogResponse) {
+	l.WaitUntil("the log is recovered", func(ctx context.Context) (err error) {
+		response, err = survivor.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: survivor.Name})
 		return err
 	})
+	return response
 }

@@ -224,7 +224,7 @@ func TestForcedRecoveryAcceptsTheLossOfKeysThatItsSurvivorLacks(t *testing.T) {
 			}
 			return err
 		})
-		l.recoverLogFrom(survivor)
+		require.True(t, l.recoverLogFrom(survivor).LosesIdempotencyKeys)
 		for number, offset := range l.offsets {
 			result, err := l.Client.AppendBatch(t.Context(), logName, buildBatch(number))
 			require.NoError(t, err)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -79,7 +78,7 @@ func TestAppendWithoutAKeyDoesNotWaitForAKeyWithoutACopy(t *testing.T) {
 		refused := make(chan error, 1)
 		l.Client.AppendAsync(t.Context(), logName, buildBatch(0), func(_ client.AppendResult, err error) { refused <- err })
 		time.Sleep(100 * time.Millisecond)
-		knownbug.ExpectFailure(t, "keyless-wait", func(t require.TestingT) { require.NoError(t, appendWithoutKey()) })
+		require.NoError(t, appendWithoutKey())
 		require.ErrorContains(t, <-refused, "the search of the log's key files")
 	})
 }

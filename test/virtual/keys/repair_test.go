@@ -39,7 +39,7 @@ func TestForcedRecoveryRepairsTheKeyFilesOfItsSurvivorFromAReachableReplica(t *t
 		l.damageKeyFiles(survivor)
 		// The other replica is gone before a verification ends that begins after its removal.
 		survivor.Disk.SetSpeed(disk.Speed{OperationsPerSecond: 20})
-		l.recoverLogFrom(survivor)
+		require.False(t, l.recoverLogFrom(survivor).LosesIdempotencyKeys)
 		survivor.Disk.SetSpeed(disk.DefaultSpeed)
 		l.requireDuplicates()
 	})
@@ -80,6 +80,33 @@ func TestRunningReplicaRebuildsARemovedDirectoryOfKeyFiles(t *testing.T) {
 				l.fillSegments()
 				node := l.FindLeader(logName)
 				require.NoError(t, node.Disk.Files().RemoveAll(findDirectory(listFiles(node, ".keyindex")[0])))
+				l.requireDuplicates()
+			})
+		})
+	}
+}
+
+func TestRecoveryFromAStoreWithoutAWALFetchesTheKeysOfAReachableReplica(t *testing.T) {
+	for name, losesAllFiles := range map[string]bool{"first file": false, "all files": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithLog(t, virtual.Options{NodeCount: 5}, 3, newTrimmedSettings(), func(t *testing.T, l *keyedLog) {
+				l.storeTrimmedKeys()
+				replicas := l.FindReplicas(logName)
+				survivor, keyHolder, lost := replicas[0], replicas[1], replicas[2]
+				lostFile := listFiles(survivor, ".keyindex")[0]
+				l.storeTrimmedKeys()
+				lost.Kill()
+				l.removeFiles(survivor, lostFile)
+				l.removeFiles(survivor, "/wal/")
+				if losesAllFiles {
+					require.NoError(t, survivor.Disk.Files().RemoveAll(filepath.Dir(lostFile)))
+				}
+				survivor.Start()
+				l.WaitUntil("the log is recovered", func(ctx context.Context) error {
+					_, err := keyHolder.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, FromNode: survivor.Name, Confirm: true})
+					return err
+				})
+				l.FindLeader(logName)
 				l.requireDuplicates()
 			})
 		})

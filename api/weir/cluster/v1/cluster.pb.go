@@ -2851,8 +2851,10 @@ type FindStoredOffsetResponse struct {
 	IsSoleVoter bool `protobuf:"varint,8,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
 	// The intact records that no hash links to the log, if the node has no replica's state. They may overlap.
 	UnverifiedRuns []*UnverifiedRun `protobuf:"bytes,9,rep,name=unverified_runs,json=unverifiedRuns,proto3" json:"unverified_runs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With accept_damage: some idempotency keys have no reachable copy.
+	LacksKeys     bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
@@ -2946,6 +2948,13 @@ func (x *FindStoredOffsetResponse) GetUnverifiedRuns() []*UnverifiedRun {
 		return x.UnverifiedRuns
 	}
 	return nil
+}
+
+func (x *FindStoredOffsetResponse) GetLacksKeys() bool {
+	if x != nil {
+		return x.LacksKeys
+	}
+	return false
 }
 
 // UnverifiedRun has the records from first_offset up to, and not including, next_offset.
@@ -3411,7 +3420,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\x1b\n" +
 	"\tis_chosen\x18\b \x01(\bR\bisChosen\x12%\n" +
-	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\xe3\x03\n" +
+	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\x82\x04\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
@@ -3422,7 +3431,10 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17unverified_first_offset\x18\x06 \x01(\x04R\x15unverifiedFirstOffset\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\"\n" +
 	"\ris_sole_voter\x18\b \x01(\bR\visSoleVoter\x12G\n" +
-	"\x0funverified_runs\x18\t \x03(\v2\x1e.weir.cluster.v1.UnverifiedRunR\x0eunverifiedRunsB\x11\n" +
+	"\x0funverified_runs\x18\t \x03(\v2\x1e.weir.cluster.v1.UnverifiedRunR\x0eunverifiedRuns\x12\x1d\n" +
+	"\n" +
+	"lacks_keys\x18\n" +
+	" \x01(\bR\tlacksKeysB\x11\n" +
 	"\x0f_damaged_offset\"S\n" +
 	"\rUnverifiedRun\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
