@@ -156,12 +156,17 @@ func (c *Cache) GetChanges(base catalog.Position) *clusterv1.FetchCatalogRespons
 // lacks any of them.
 func (c *Cache) ListDeltasSince(base catalog.Position) (*catalog.State, []*catalog.Delta, error) {
 	state := c.State()
-	encoded := c.listDeltas(base, state.Position())
-	if encoded == nil && state.Position() != base {
-		return state, nil, nil
-	}
-	deltas, err := catalog.DecodeDeltas(encoded)
+	deltas, err := c.ListDeltasBetween(base, state.Position())
 	return state, deltas, err
+}
+
+// ListDeltasBetween is ListDeltasSince up to target, which is a position that the cache has had.
+func (c *Cache) ListDeltasBetween(base, target catalog.Position) ([]*catalog.Delta, error) {
+	encoded := c.listDeltas(base, target)
+	if encoded == nil && target != base {
+		return nil, nil
+	}
+	return catalog.DecodeDeltas(encoded)
 }
 
 // hasDeltasSince reports whether the cache is at base, or has the deltas that lead from there to its state.

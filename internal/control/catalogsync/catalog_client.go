@@ -23,7 +23,11 @@ const (
 	// LongPollDuration is how long the catalog's leader holds a fetch that finds no change.
 	LongPollDuration = 2 * time.Second
 	RetryDelay       = 50 * time.Millisecond
+	// maxConcurrentUpdates bounds the creations that place their logs without knowing of each other, and so on the same nodes.
+	maxConcurrentUpdates = 16
 )
+
+var errEarlierRequest = fmt.Errorf("%w: the catalog's leader has not answered an earlier request", ErrUnavailable)
 
 // SyncCatalog returns a catalog that has every change committed before the call. Concurrent calls share
 // one request.
@@ -31,8 +35,10 @@ func (c *Client) SyncCatalog(ctx context.Context) (*catalog.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
 	defer cancel()
 	startedBeforeCall := c.startedSyncs.Load()
-	if err := acquireSlot(ctx, c.syncSlot); err != nil {
-		return nil, err
+	select {
+	case c.syncSlot <- struct{}{}:
+	case <-ctx.Done():
+		return nil, errEarlierRequest
 	}
 	defer func() { <-c.syncSlot }()
 	if c.finishedSync <= startedBeforeCall {
@@ -43,15 +49,6 @@ func (c *Client) SyncCatalog(ctx context.Context) (*catalog.State, error) {
 		c.finishedSync = sequence
 	}
 	return c.config.Cache.State(), nil
-}
-
-func acquireSlot(ctx context.Context, slot chan<- struct{}) error {
-	select {
-	case slot <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("%w: the catalog's leader has not answered an earlier request", ErrUnavailable)
-	}
 }
 
 // FetchCatalog updates the cache from the catalog's leader. timeout bounds each attempt.
@@ -85,10 +82,27 @@ func (c *Client) UpdateCatalog(
 func (c *Client) UpdateCatalogAs(
 	ctx context.Context, tokenHash string, build func(*catalog.State) (catalog.Delta, error),
 ) (*catalog.State, error) {
-	if err := acquireSlot(ctx, c.updateSlot); err != nil {
-		return nil, err
+	return c.runUpdate(ctx, maxConcurrentUpdates, tokenHash, build)
+}
+
+// CreateLogsAs is UpdateCatalogAs for a delta that only creates logCount logs. Small ones rarely conflict, so they do not wait for each
+// other, and the leader commits them in groups.
+func (c *Client) CreateLogsAs(
+	ctx context.Context, tokenHash string, logCount int, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
+	if c.config.Cache.State().ClusterVersion() < ids.ClusterVersion4 {
+		logCount = maxConcurrentUpdates // Any two changes conflict.
 	}
-	defer func() { <-c.updateSlot }()
+	return c.runUpdate(ctx, int64(min(logCount, maxConcurrentUpdates)), tokenHash, build)
+}
+
+func (c *Client) runUpdate(
+	ctx context.Context, slotCount int64, tokenHash string, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
+	if c.updateSlots.Acquire(ctx, slotCount) != nil {
+		return nil, errEarlierRequest
+	}
+	defer c.updateSlots.Release(slotCount)
 	for {
 		state, err := c.SyncCatalog(ctx)
 		if err != nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -45,16 +47,18 @@ type Client struct {
 	Fetcher Fetcher
 	// LeaderHint is the ids.NodeID of the presumed leader, or 0.
 	LeaderHint atomic.Uint32
-	// updateSlot serialises this node's catalog updates, and syncSlot its linearizable fetches.
-	updateSlot, syncSlot chan struct{}
-	startedSyncs         atomic.Uint64
-	finishedSync         uint64 // guarded by syncSlot
+	// updateSlots has maxConcurrentUpdates, all of which most of this node's catalog updates take.
+	updateSlots *semaphore.Weighted
+	// syncSlot serialises its linearizable fetches.
+	syncSlot     chan struct{}
+	startedSyncs atomic.Uint64
+	finishedSync uint64 // guarded by syncSlot
 }
 
 // NewClient returns a Client.
 func NewClient(config Config) *Client {
 	return &Client{
 		config: config, Fetcher: Fetcher{Cache: config.Cache},
-		updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
+		updateSlots: semaphore.NewWeighted(maxConcurrentUpdates), syncSlot: make(chan struct{}, 1),
 	}
 }

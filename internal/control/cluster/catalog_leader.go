@@ -70,15 +70,18 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 	}
 }
 
-// appendDelta commits an encoded delta on base. It is idempotent: if the offset is taken,
+// appendDeltas commits encoded deltas on base, all or none. For a single one it is idempotent: if the offset is taken,
 // it reports whether it was taken by an earlier attempt with the same delta.
-func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta []byte) (committed bool, err error) {
+func (s *session) appendDeltas(ctx context.Context, base catalog.Position, deltas ...[]byte) (committed bool, err error) {
 	state := s.Catalog()
 	expectedVersion := base.Version
 	if err := s.checkCatalogReplica(state); err != nil || state.HistoryID() != base.HistoryID {
 		return false, err
 	}
-	records := []*weirv1.Record{{Value: delta}}
+	records := make([]*weirv1.Record, len(deltas))
+	for index, delta := range deltas {
+		records[index] = &weirv1.Record{Value: delta}
+	}
 	_, err = s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &expectedVersion})
 	if err == nil {
 		return true, nil
@@ -95,7 +98,7 @@ func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta 
 	if len(existing.Records) == 0 {
 		return false, fmt.Errorf("catalog has no delta at offset %d", expectedVersion)
 	}
-	return bytes.Equal(existing.Records[0].Value, delta), nil
+	return len(deltas) == 1 && bytes.Equal(existing.Records[0].Value, deltas[0]), nil
 }
 
 // trimCatalogLog removes, while this node leads the catalog, the deltas that the durable copy on each of the

@@ -35,7 +35,7 @@ func (s *session) beginLeadership(ctx context.Context, state *catalog.State) (bo
 	if err != nil || delta.IsEmpty() {
 		return false, err
 	}
-	_, err = s.appendDelta(ctx, state.Position(), delta.Encode())
+	_, err = s.appendDeltas(ctx, state.Position(), delta.Encode())
 	return true, err
 }
 

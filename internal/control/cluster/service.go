@@ -208,7 +208,7 @@ func (v *service) ProposeDelta(
 		response.Committed, err = s.commitOnVersion(ctx, base, request.Delta)
 		return response, convertLeaderError(err)
 	}
-	response.Committed, err = s.commitProposal(ctx, base, delta, request.Condition)
+	response.Committed, err = s.commitProposal(ctx, base, delta, len(request.Delta), request.Condition)
 	if response.Committed {
 		response.Changes = s.catalog.GetChanges(base)
 	}

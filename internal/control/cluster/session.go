@@ -55,7 +55,8 @@ type session struct {
 	polledAt      atomic.Pointer[time.Time]
 	verifications verifications
 	// commitSlot is held from the read of the catalog's end until the append there. Its waiters form a queue.
-	commitSlot *semaphore.Weighted
+	commitSlot  *semaphore.Weighted
+	commitQueue commitQueue
 	// controllerFailure is nil unless the controller runs here, and the last of its commits has failed.
 	controllerFailure atomic.Pointer[controllerFailure]
 	// lastReport is the last report to the controller.

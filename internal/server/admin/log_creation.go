@@ -72,7 +72,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	hosts := map[ids.NodeID]bool{s.cluster.NodeID(): true}
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
-		state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		state, err = s.commitCreation(ctx, len(batch), func(state *catalog.State) (catalog.Delta, error) {
 			absent, err := selectAbsentNames(state, batch, request.IfAbsent)
 			if err == nil {
 				logs, err = placeOnProbedHosts(state, absent)

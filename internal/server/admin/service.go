@@ -62,12 +62,23 @@ func New(member *cluster.Cluster) *Service {
 func (s *Service) commitChange(
 	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),
 ) (*catalog.State, error) {
-	return s.cluster.UpdateCatalogAs(ctx, security.GetTokenHash(ctx), func(state *catalog.State) (catalog.Delta, error) {
+	return s.cluster.UpdateCatalogAs(ctx, security.GetTokenHash(ctx), addRevocationCheck(ctx, build))
+}
+
+// commitCreation is commitChange for a delta that only creates up to logCount logs.
+func (s *Service) commitCreation(
+	ctx context.Context, logCount int, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
+	return s.cluster.CreateLogsAs(ctx, security.GetTokenHash(ctx), logCount, addRevocationCheck(ctx, build))
+}
+
+func addRevocationCheck(ctx context.Context, build func(*catalog.State) (catalog.Delta, error)) func(*catalog.State) (catalog.Delta, error) {
+	return func(state *catalog.State) (catalog.Delta, error) {
 		if err := security.CheckRevocation(ctx, state); err != nil {
 			return catalog.Delta{}, err
 		}
 		return build(state)
-	})
+	}
 }
 
 // updateCatalog commits a change and waits for the nodes to act on it, so that the caller's next request
