@@ -47,16 +47,22 @@ func decodeDivergenceMarks(values map[string][]byte) map[ids.LogID]ids.ReplicaID
 // It covers logs, or all logs without an argument.
 func (n *Node) ListDigests(logs ...ids.LogID) map[ids.NodeID][]ReplicaDigest {
 	digestsByNode := map[ids.NodeID][]ReplicaDigest{}
-	for _, status := range n.ReplicaStatuses(logs...) {
-		digest, err := n.getDigest(&status)
+	var digests []ReplicaDigest
+	var configurations []raft.Configuration
+	n.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
+		digests, configurations = append(digests, describeReplica(log, &status)), append(configurations, status.Configuration)
+	})
+	for index, digest := range digests {
+		var err error
+		digest.Digest, err = n.engine.GetDigest(digest.Log)
 		if err != nil {
 			continue // The replica has stopped meanwhile.
 		}
 		if digest.IsDiverged {
-			n.saveDivergenceMark(status.Log)
+			n.saveDivergenceMark(digest.Log)
 		}
-		for _, member := range status.Configuration.Members() {
-			if member != status.ID {
+		for _, member := range configurations[index].Members() {
+			if member != digest.Replica {
 				digestsByNode[member.Node()] = append(digestsByNode[member.Node()], digest)
 			}
 		}
@@ -64,12 +70,15 @@ func (n *Node) ListDigests(logs ...ids.LogID) map[ids.NodeID][]ReplicaDigest {
 	return digestsByNode
 }
 
-func (n *Node) getDigest(status *ReplicaStatus) (ReplicaDigest, error) {
-	digest, err := n.engine.GetDigest(status.Log)
-	return ReplicaDigest{
-		Digest: digest, Log: status.Log, Replica: status.ID, IsDiverged: status.Diverged,
-		TermGeneration: computeTermGeneration(status.Term),
-	}, err
+func (n *Node) getDigest(status *ReplicaStatus) (digest ReplicaDigest, err error) {
+	digest = describeReplica(status.Log, &status.Status)
+	digest.Digest, err = n.engine.GetDigest(status.Log)
+	return digest, err
+}
+
+// describeReplica returns a digest without the part of the store.
+func describeReplica(log ids.LogID, status *replica.Status) ReplicaDigest {
+	return ReplicaDigest{Log: log, Replica: status.ID, IsDiverged: status.Diverged, TermGeneration: computeTermGeneration(status.Term)}
 }
 
 // computeTermGeneration returns 1 more than the number of forced recoveries before term.

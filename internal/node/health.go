@@ -91,6 +91,9 @@ func (n *Node) publishHealth(table health.Table) {
 	}
 }
 
+// GetHealth returns the last report and verdict of node.
+func (n *Node) GetHealth(node ids.NodeID) health.Report { return n.getHealth(node) }
+
 func (n *Node) getHealth(node ids.NodeID) health.Report { return n.health.Load().Find(node) }
 
 func (n *Node) handlePeerChange(peer ids.NodeID, status liveness.PeerStatus) {

@@ -5,6 +5,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/consistencycheck"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -23,11 +24,11 @@ func (s *session) compareReplicas(ctx context.Context) error {
 // collectSupersededReplicas passes the replicas with a SupersedingLeader to the reconciler.
 func (s *session) collectSupersededReplicas() {
 	statuses := map[ids.LogID]node.ReplicaStatus{}
-	for _, status := range s.node.ReplicaStatuses() {
+	s.node.VisitStatuses(nil, func(log ids.LogID, status replica.Status) {
 		if status.SupersedingLeader != 0 {
-			statuses[status.Log] = status
+			statuses[log] = node.ReplicaStatus{Status: status, Log: log}
 		}
-	}
+	})
 	s.supersededStatuses.Store(&statuses)
 	if len(statuses) > 0 {
 		s.catalog.ReportLocalEvent()
@@ -35,8 +36,8 @@ func (s *session) collectSupersededReplicas() {
 }
 
 // findSupersedingLeader implements reconciler.Config.FindSupersedingLeader.
-func (s *session) findSupersedingLeader(log ids.LogID, replica ids.ReplicaID) ids.ReplicaID {
-	if statuses := s.supersededStatuses.Load(); statuses != nil && (*statuses)[log].ID == replica {
+func (s *session) findSupersedingLeader(log ids.LogID, id ids.ReplicaID) ids.ReplicaID {
+	if statuses := s.supersededStatuses.Load(); statuses != nil && (*statuses)[log].ID == id {
 		return (*statuses)[log].SupersedingLeader
 	}
 	return 0

@@ -63,14 +63,15 @@ func (s *session) reconcileLeaders(
 	}
 	var confirmations sync.WaitGroup
 	defer confirmations.Wait()
-	for _, status := range s.listLeaderStatuses() {
+	round := s.beginReportRound(state)
+	defer s.finishReportRound(round)
+	response.Logs = round.reused
+	for _, status := range s.readLeaderStatuses(round.changed) {
 		log := state.Log(status.Log)
-		if log == nil {
-			continue
-		}
 		report := buildLeaderReport(&status)
 		response.Logs = append(response.Logs, report)
 		if !log.Moving {
+			round.addReport(report)
 			continue
 		}
 		// A call from before this leader's election could bring back a replica that its predecessor has released.
@@ -117,13 +118,17 @@ func (s *session) shouldReportSuspicion(state *catalog.State, status *node.Repli
 	return status.IsRollbackPossible && (status.Role != replica.RoleLearner || s.startCatalog.Load() != nil)
 }
 
-func (s *session) listLeaderStatuses() []node.ReplicaStatus {
-	var led []ids.LogID
+func (s *session) listLedLogs() (led []ids.LogID) {
 	for _, log := range s.Catalog().LogsOn(s.identity.NodeID) {
 		if s.node.Leader(log.ID) == s.identity.NodeID {
 			led = append(led, log.ID)
 		}
 	}
+	return led
+}
+
+// readLeaderStatuses returns the statuses of those of led that the node still leads.
+func (s *session) readLeaderStatuses(led []ids.LogID) []node.ReplicaStatus {
 	if len(led) == 0 {
 		return nil
 	}
@@ -189,7 +194,7 @@ func (c *Cluster) TransferLeaderships(ctx context.Context) error {
 			return nil
 		}
 		pendingCount := 0
-		for _, status := range s.listLeaderStatuses() {
+		for _, status := range s.readLeaderStatuses(s.listLedLogs()) {
 			if slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
 				return !follower.Suspected && follower.State == replica.StateReplicating &&
 					status.Configuration.IsVoter(follower.ID)

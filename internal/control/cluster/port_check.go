@@ -51,7 +51,7 @@ func (s *session) checkOwnPort(ctx context.Context) error {
 func (s *session) transferLeadersIfUnreachable(ctx context.Context) {
 	followersByLog := map[ids.LogID][]ids.NodeID{}
 	isFollower := map[ids.NodeID]bool{}
-	for _, status := range s.listLeaderStatuses() {
+	for _, status := range s.readLeaderStatuses(s.listLedLogs()) {
 		for _, voter := range buildLeaderReport(&status).CurrentVoters {
 			if follower := ids.ReplicaID(voter).Node(); follower != s.identity.NodeID {
 				followersByLog[status.Log] = append(followersByLog[status.Log], follower)

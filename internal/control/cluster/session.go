@@ -56,6 +56,7 @@ type session struct {
 	verifications verifications
 	// commitSlot is held from the read of the catalog's end until the append there. Its waiters form a queue.
 	commitSlot  *semaphore.Weighted
+	idleReports idleReports
 	commitQueue commitQueue
 	// controllerFailure is nil unless the controller runs here, and the last of its commits has failed.
 	controllerFailure atomic.Pointer[controllerFailure]

@@ -42,7 +42,7 @@ func (b *ReportBaseline) OmitUnchanged(baseID uint64, response *clusterv1.Reconc
 	var changed []*clusterv1.LeaderReport
 	for _, report := range response.Logs {
 		b.logs[report.LogId] = report
-		if !proto.Equal(report, previous[report.LogId]) {
+		if former := previous[report.LogId]; report != former && !proto.Equal(report, former) {
 			changed = append(changed, report)
 		}
 		delete(previous, report.LogId)

@@ -185,5 +185,6 @@ func (h *HostedReplica) run() {
 		h.shard.timers.schedule(h, r.NextDeadline())
 	}
 	h.isDirty = false
+	h.runCount.Add(1)
 	h.inputs = replicaInputs{}
 }

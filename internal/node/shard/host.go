@@ -26,6 +26,8 @@ type HostedReplica struct {
 	leader leaderCell
 	// isDamaged means that the replica could not start.
 	isDamaged atomic.Bool
+	// runCount rises after each iteration that has given the replica an input.
+	runCount atomic.Uint32
 	// recoveryPoints is never nil once the node lists the replica.
 	recoveryPoints atomic.Pointer[[]ids.RecoveryPoint]
 

@@ -78,3 +78,17 @@ func (h *HostedReplica) getStatus() replica.Status {
 	}
 	return status
 }
+
+// ReplicaVersion is comparable. It changes after each input of a replica.
+type ReplicaVersion struct {
+	hosted   *HostedReplica
+	runCount uint32
+}
+
+// GetReplicaVersion returns the zero value without a replica of log. It does not block.
+func (set *Set) GetReplicaVersion(log ids.LogID) ReplicaVersion {
+	if hosted := set.FindReplica(log); hosted != nil {
+		return ReplicaVersion{hosted: hosted, runCount: hosted.runCount.Load()}
+	}
+	return ReplicaVersion{}
+}
