@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
-	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/engine"
@@ -34,6 +34,11 @@ func (p EvictionPolicy) computeLimit(uploadedBytes, freeBytes uint64) uint64 {
 		return (uploadedBytes + freeBytes) / 2
 	}
 	return min(uint64(p.LocalHistoryBytes), (uploadedBytes+freeBytes)/8*7)
+}
+
+// mayEvict is false for an internal log (H6), and for one that the catalog does not list.
+func mayEvict(log *catalog.Log) bool {
+	return log != nil && log.ID != ids.CatalogLog && !catalog.IsInternalLog(log.Name)
 }
 
 // evictionCandidate is a log whose store begins before uploadedByte.
@@ -170,20 +175,4 @@ func (t *Tiering) EvictMissingRange(ctx context.Context, log ids.LogID, missing 
 		t.fillTime.Store(time.Now().Add(checkInterval).UnixNano())
 	}
 	return err == nil && extent == missing
-}
-
-// secureRange returns nil once the node has read the local frames of extent from the objects of locations. It uploads those again
-// whose objects are lost or damaged.
-func (s *Service) secureRange(ctx context.Context, local *node.Node, locations []objectsource.Location, extent store.Extent) error {
-	for wasUploaded := false; ; wasUploaded = true {
-		reached, err := s.tiering.CheckFrames(ctx, locations, extent)
-		if !objectsource.IsLoss(err) || errors.Is(err, objectstore.ErrUnknown) || (wasUploaded && reached == extent.Start) {
-			return err
-		}
-		extent.Start = reached
-		s.logger.Warn("uploading records again whose object is lost or damaged", "log", locations[0].Log, "offset", reached.Offset, "error", err)
-		if _, err := s.uploadAgain(ctx, local, locations, reached, extent.End.Byte); err != nil {
-			return err
-		}
-	}
 }

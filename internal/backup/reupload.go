@@ -4,28 +4,42 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
-	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// mayEvict is false for an internal log (H6), and for one that the catalog does not list.
-func mayEvict(log *catalog.Log) bool {
-	return log != nil && log.ID != ids.CatalogLog && !catalog.IsInternalLog(log.Name)
+// secureRange returns nil once the node has read the local frames of extent from the objects of locations. It uploads those again
+// whose objects are lost or damaged.
+func (s *Service) secureRange(ctx context.Context, local *node.Node, locations []objectsource.Location, extent store.Extent) error {
+	for wasUploaded := false; ; wasUploaded = true {
+		reached, err := s.tiering.CheckFrames(ctx, locations, extent)
+		if !objectsource.IsLoss(err) || errors.Is(err, objectstore.ErrUnknown) || (wasUploaded && reached == extent.Start) {
+			return err
+		}
+		if err := s.checkIdentity(ctx); err != nil {
+			return err
+		}
+		extent.Start = reached
+		s.logger.Warn("uploading records again whose object is lost or damaged", "log", locations[0].Log, "offset", reached.Offset, "error", err)
+		if err := s.uploadAgain(ctx, local, locations, reached, extent.End.Byte); err != nil {
+			return err
+		}
+	}
 }
 
 // uploadAgain puts local frames from position from on, up to the frame boundary endByte, into one segment object without a
-// checkpoint. That joins the history of the first of locations that should have them. It returns their end.
+// checkpoint. That joins the history of the first of locations that should have them.
 func (s *Service) uploadAgain(
 	ctx context.Context, local *node.Node, locations []objectsource.Location, from store.Position, endByte uint64,
-) (store.Position, error) {
+) error {
 	location := locations[slices.IndexFunc(locations, func(l objectsource.Location) bool { return from.Byte < l.EndByte })]
 	endByte = min(endByte, location.EndByte)
 	copier, buffer, startByte := s.newFrameCopier(local), make([]byte, bucket.ChunkBytes), from.Byte
@@ -35,7 +49,7 @@ func (s *Service) uploadAgain(
 			err = fmt.Errorf("%w: the replica has no frame at offset %d", store.ErrNotLocal, from.Offset)
 		}
 		if err != nil {
-			return from, err
+			return err
 		}
 		chunk.End, _ = chunk.VisitFrames(func(frame store.FrameInfo) bool { return frame.Start.Byte < endByte })
 		chunk.Frames = chunk.Frames[:chunk.End.Byte-from.Byte]
@@ -46,5 +60,22 @@ func (s *Service) uploadAgain(
 	if err == nil {
 		s.tiering.replacedBytes.Add(from.Byte - startByte)
 	}
-	return from, err
+	return err
+}
+
+// uploadStateAgain puts what c has beyond its segment mark, and its checkpoint, into segment objects. Any replica may, because it
+// records no mark.
+func (s *Service) uploadStateAgain(ctx context.Context, local *node.Node, target *bucket.Bucket, c *capture) (readErr, storeErr error) {
+	copier := s.newFrameCopier(local)
+	for mark := c.committed.Segment; c.mark.IsAfter(mark); {
+		startByte := mark.Byte
+		mark, readErr = copier.copyRange(ctx, c, getPosition(mark))
+		if readErr != nil {
+			return readErr, nil
+		} else if err := target.PutSegment(ctx, &copier.builder); err != nil {
+			return nil, err
+		}
+		s.tiering.replacedBytes.Add(mark.Byte - startByte)
+	}
+	return nil, nil
 }

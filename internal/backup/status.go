@@ -25,6 +25,8 @@ const (
 	jobKeys
 	jobDeletion
 	jobCatalog
+	jobAudit
+	jobRepair
 	jobEviction
 	jobCollection
 	jobRestore
@@ -33,7 +35,8 @@ const (
 
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
-	"upload the end of a deleted log", "upload the catalog", "evict uploaded records", "delete old objects", "restore a replica",
+	"upload the end of a deleted log", "upload the catalog", "replace a lost object", "find the tail objects of damaged records",
+	"evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.

@@ -39,6 +39,7 @@ type Tiering struct {
 	// fillTime is until when missing ranges are filled without asking the store, in Unix nanoseconds.
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
+	damagedLogs   damagedLogTable
 }
 
 // NewTiering returns the Tiering of a node that has memoryLimit.
@@ -105,6 +106,24 @@ func (s *Service) getReadableBucket(ctx context.Context) (*bucket.Bucket, error)
 	return bucket.New(objects, s.stores.getEnvelopeOptions(), state.ClusterID), nil
 }
 
+// IsEvicted implements node.ObjectSource.
+func (t *Tiering) IsEvicted(log ids.LogID, offset uint64) bool {
+	local := t.findNode()
+	if local == nil {
+		return false
+	}
+	history, err := local.GetLocalHistory(log)
+	return err == nil && history.HasEvictedRecords() && offset < history.Extent.Start.Offset
+}
+
+// findNode returns nil before ConnectTiering, and while the node does not run.
+func (t *Tiering) findNode() *node.Node {
+	if s := t.service.Load(); s != nil {
+		return s.member.Node()
+	}
+	return nil
+}
+
 // MayEvict implements node.ObjectSource.
 func (t *Tiering) MayEvict(log ids.LogID) bool {
 	s := t.service.Load()
@@ -118,7 +137,7 @@ func (s *Service) describeEvictionFailure(local *node.Node) string {
 		cause = errNoObjectStore.Error()
 	}
 	if cause == "" || local == nil {
-		return s.failures.describeFirst(jobEviction, jobEviction)
+		return s.failures.describeFirst(jobAudit, jobEviction)
 	}
 	for log := range local.IterateLogs {
 		if history, err := local.GetLocalHistory(log); err == nil && history.HasEvictedRecords() {

@@ -211,7 +211,7 @@ func FindDamagedOffset(err error) (offset uint64, isDamage bool) {
 }
 
 // listChunkSources returns a source for each other node of peers, by default those of the replica of log. Each asks
-// the remaining ones if its own has no chunk.
+// the remaining ones if its own has no chunk, and then the object store.
 func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.NodeID) []repair.Source {
 	if len(peers) == 0 {
 		for _, status := range n.ReplicaStatuses(log) {
@@ -221,10 +221,20 @@ func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.
 		}
 	}
 	peers = slices.DeleteFunc(slices.Clone(peers), func(id ids.NodeID) bool { return id == n.config.NodeID })
+	hasObjects := n.config.Objects != nil && n.config.Objects.MayEvict(log)
 	sources := make([]repair.Source, len(peers))
-	for index := range peers {
+	if len(peers) == 0 && hasObjects {
+		sources = make([]repair.Source, 1)
+	}
+	for index := range sources {
 		sources[index] = func(from store.Position) (store.Chunk, error) {
-			return n.fetcher.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)
+			chunk, err := n.fetcher.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)
+			if hasObjects && (err != nil || chunk.Start != from) {
+				if uploaded, objectErr := n.config.Objects.FetchDamagedFrames(ctx, log, from); objectErr == nil && uploaded.Start == from {
+					return uploaded, nil
+				}
+			}
+			return chunk, err
 		}
 	}
 	return sources

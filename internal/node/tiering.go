@@ -17,6 +17,8 @@ type ObjectSource interface {
 	fetcher.ObjectSource
 	// MayEvict reports whether a replica of log may lack records that the object store has. It does not block.
 	MayEvict(log ids.LogID) bool
+	// FetchDamagedFrames is a repair.Source. It may succeed only at a later call.
+	FetchDamagedFrames(ctx context.Context, log ids.LogID, from store.Position) (store.Chunk, error)
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
 }
@@ -29,6 +31,11 @@ func (n *Node) GetLocalHistory(log ids.LogID) (engine.LocalHistory, error) {
 // PlanEviction is that of engine.Engine.
 func (n *Node) PlanEviction(log ids.LogID, uploadedByte, sizeBytes uint64) (extent store.Extent, isLocal bool, err error) {
 	return n.engine.PlanEviction(log, uploadedByte, sizeBytes)
+}
+
+// FindRetainedSegment is that of engine.Engine.
+func (n *Node) FindRetainedSegment(log ids.LogID, streamByte uint64) (store.Extent, error) {
+	return n.engine.FindRetainedSegment(log, streamByte)
 }
 
 // Evict is that of engine.Engine.

@@ -164,7 +164,7 @@ type NodeBackupStatus struct {
 	RestoredBytes uint64 `protobuf:"varint,9,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Why the last search for objects to delete has failed, on the catalog's leader. It costs only space.
 	CollectionError string `protobuf:"bytes,10,opt,name=collection_error,json=collectionError,proto3" json:"collection_error,omitempty"`
-	// Why the node cannot evict uploaded records, or cannot reach the only copy of those that it has evicted.
+	// Why the node cannot replace a lost object, evict uploaded records, or reach the only copy of those that it has evicted.
 	EvictionError string `protobuf:"bytes,90,opt,name=eviction_error,json=evictionError,proto3" json:"eviction_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

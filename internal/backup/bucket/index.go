@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,9 @@ func (i *Index) ListRanges(ctx context.Context, log ids.LogID) (ranges []Range, 
 	})
 	return append(ranges, i.tails[log]...), err
 }
+
+// ListTailRanges returns those of a selected log.
+func (i *Index) ListTailRanges(log ids.LogID) []Range { return slices.Clone(i.tails[log]) }
 
 var errVisitEnded = errors.New("the visitor has returned false")
 

@@ -39,7 +39,11 @@ func (b *Bucket) formatGroupDirectory(log ids.LogID, history History, group uint
 }
 
 func (b *Bucket) createTailName(node ids.NodeID, unixNanos int64) string {
-	return fmt.Sprintf("%s%08x/"+tailFormat, b.formatDirectory("tails"), uint32(node), uint64(unixNanos), rand.Uint32())
+	return b.formatTailDirectory(node) + fmt.Sprintf(tailFormat, uint64(unixNanos), rand.Uint32())
+}
+
+func (b *Bucket) formatTailDirectory(node ids.NodeID) string {
+	return fmt.Sprintf("%s%08x/", b.formatDirectory("tails"), uint32(node))
 }
 
 func parseTailTime(name string) (unixNanos int64, err error) {

@@ -95,7 +95,12 @@ func (b *Builder) takeContent() []byte {
 
 // PutTail uploads the content of builder as a tail object of node, and empties builder even after an error.
 func (b *Bucket) PutTail(ctx context.Context, node ids.NodeID, builder *Builder) error {
-	return b.putObject(ctx, b.createTailName(node, time.Now().UnixNano()), builder.takeContent())
+	name := b.createTailName(node, time.Now().UnixNano())
+	err := b.putObject(ctx, name, builder.takeContent())
+	if err == nil {
+		b.ownTails.addTail(name)
+	}
+	return err
 }
 
 // PutSegment is PutTail for a segment object. builder must have one range. It reads the frames back, because a new

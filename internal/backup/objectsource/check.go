@@ -5,13 +5,17 @@ package objectsource
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
+// gapSearchCount objects cover a group of a busy log, or a year of a quiet one.
+const gapSearchCount = 4096
+
 // CheckFrames reads extent from the objects of locations, and fails unless their hash chain leads from its start to its end. It
-// returns the position that it has reached.
+// returns the position that it has reached. The end may have only its Byte.
 func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent store.Extent) (reached store.Position, err error) {
 	for reached = extent.Start; reached.Byte < extent.End.Byte; {
 		if err := s.objectReads.Acquire(ctx, 1); err != nil {
@@ -19,7 +23,7 @@ func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent s
 		}
 		err = s.useLocations(locations, func(objects stream) error {
 			chunk, err := objects.readObject(ctx, reached, extent.End.Byte)
-			if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End {
+			if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End && extent.End.Hash != 0 {
 				err = fmt.Errorf("%w: the objects of log_id=%d end at %+v, expected %+v", store.ErrDiverged, objects.Log, chunk.End, extent.End)
 			} else if err == nil {
 				reached = chunk.End
@@ -51,11 +55,12 @@ func (s *Source) FindGap(ctx context.Context, locations []Location, startByte, e
 			if startByte >= min(endByte, location.EndByte) {
 				continue
 			}
-			ranges, err := stream{s, location}.listAround(ctx, func(r bucket.Range) bool { return r.End.Byte > startByte })
+			isPast := func(r bucket.Range) bool { return r.End.Byte > startByte }
+			ranges, err := location.Bucket.ListSegmentsAround(ctx, location.Log, location.History, location.EndByte, gapSearchCount, isPast)
 			if err != nil {
 				return startByte, err
 			}
-			for _, r := range ranges {
+			for _, r := range slices.Concat(ranges, location.Tails) {
 				if r.Start.Byte <= startByte {
 					startByte = max(startByte, min(r.End.Byte, location.EndByte))
 				}

@@ -118,8 +118,17 @@ func (s stream) readObject(ctx context.Context, from store.Position, endByte uin
 
 // ReadChunk returns frames of log from position from on, which the caller must not change. If retention has removed that
 // position, they may begin later, but not after the first retained record. It reads ahead.
-func (s *Source) ReadChunk(ctx context.Context, log ids.LogID, from store.Position) (chunk store.Chunk, err error) {
-	err = s.useLog(ctx, log, func(objects stream) error {
+func (s *Source) ReadChunk(ctx context.Context, log ids.LogID, from store.Position) (store.Chunk, error) {
+	locations, err := s.listLocations(ctx, log)
+	if err != nil {
+		return store.Chunk{}, err
+	}
+	return s.ReadChunkFrom(ctx, locations, from)
+}
+
+// ReadChunkFrom is ReadChunk for the given locations.
+func (s *Source) ReadChunkFrom(ctx context.Context, locations []Location, from store.Position) (chunk store.Chunk, err error) {
+	err = s.useLocations(locations, func(objects stream) error {
 		block, err := objects.loadBlockAt(ctx, atByte(from.Byte))
 		if IsLoss(err) && from.Offset < objects.FirstOffset {
 			chunk, err = objects.loadBlockAt(ctx, atOffset(objects.FirstOffset))

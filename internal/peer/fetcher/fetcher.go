@@ -38,6 +38,8 @@ type Source interface {
 // ObjectSource is the Source for the object store. It leaves the local disk scheduler to the handler of FetchFrames.
 type ObjectSource interface {
 	Source
+	// IsEvicted reports whether the local store begins after the record of log at offset. It does not block.
+	IsEvicted(log ids.LogID, offset uint64) bool
 	// GetEvictableByte returns the stream byte up to which the only missing range of log need not be filled, or 0. It does not block.
 	GetEvictableByte(log ids.LogID) uint64
 	// EvictMissingRange checks the objects of that range, which ends at or before that byte, and reports whether the store now
@@ -152,7 +154,9 @@ type sourceIterator struct {
 	placement Placement
 	nodes     []ids.NodeID
 	others    []Source
-	failures  []error
+	// prefersOthers reverses that order.
+	prefersOthers bool
+	failures      []error
 }
 
 func (f *Fetcher) iterateSources(log ids.LogID, placement Placement) *sourceIterator {
@@ -178,7 +182,9 @@ type attempt struct {
 func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 	next := &attempt{}
 	next.ctx, next.cancel = context.WithCancelCause(ctx)
-	next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, func(ids.NodeID) int { return 0 }, next.cancel)
+	if !s.prefersOthers || len(s.others) == 0 {
+		next.claim = s.fetcher.config.Endpoint.ClaimSource(s.nodes, func(ids.NodeID) int { return 0 }, next.cancel)
+	}
 	if next.claim != nil {
 		node := next.claim.Node
 		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })

@@ -62,6 +62,8 @@ func (f *Fetcher) RunQuery(ctx context.Context, log ids.LogID, q query.Query) (q
 	}
 	defer release()
 	sources := f.iterateSources(log, f.findPlacement(log))
+	// The other replicas have probably evicted those records too, and asking them would cost each page two round trips.
+	sources.prefersOthers = f.config.Objects != nil && f.config.Objects.IsEvicted(log, q.GetStartOffset())
 	attemptCtx, cancel := context.WithCancelCause(ctx)
 	results := make(chan queryResult)
 	runningCount := 0

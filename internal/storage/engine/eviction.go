@@ -55,6 +55,19 @@ func (e *Engine) GetLocalHistory(id ids.LogID) (LocalHistory, error) {
 	}, nil
 }
 
+// FindRetainedSegment returns the bounds of the local segment that has streamByte, without the frames that retention has removed.
+// It blocks on disk.
+func (e *Engine) FindRetainedSegment(id ids.LogID, streamByte uint64) (extent store.Extent, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		extent, err = v.store.FindSegment(streamByte)
+		if err == nil && extent.Start.Offset < v.firstOffset {
+			extent.Start, err = v.store.SeekOffset(v.firstOffset, extent.End)
+		}
+		return err
+	})
+	return extent, err
+}
+
 // PlanEviction returns the first segments of log id, up to about sizeBytes, that end at or before the committed uploadedByte
 // and whose keys are neither recent nor missing in the object store. The result is either local, or one missing range, or empty. It blocks on disk.
 func (e *Engine) PlanEviction(id ids.LogID, uploadedByte, sizeBytes uint64) (extent store.Extent, isLocal bool, err error) {
@@ -103,7 +116,9 @@ func (e *Engine) Evict(ctx context.Context, id ids.LogID, extent store.Extent) e
 		return err
 	}
 	v := log.view.Load()
-	if v.extent.Start.Byte < extent.Start.Byte || v.extent.Start.Byte >= extent.End.Byte || !v.store.IsSegmentStart(extent.End) ||
+	// A join may have removed the boundary.
+	next, err := v.store.FindSegment(extent.End.Byte)
+	if err != nil || next.Start != extent.End || v.extent.Start.Byte < extent.Start.Byte || v.extent.Start.Byte >= extent.End.Byte ||
 		!durable.Sequencer.IsUpgraded() || durable.Extent.End.Byte < extent.End.Byte || durable.FindFirstRecentKeyOffset() < extent.End.Offset {
 		return fmt.Errorf("%w: log=%d extent=%+v", ErrStaleEviction, id, extent)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -35,6 +36,12 @@ func (e *Engine) ListExtractedMissingRanges(id ids.LogID, extents map[uint64]sto
 	for generation := range e.directory.ListStores(id) {
 		if missing := e.directory.ListMissingRanges(store.Name{Log: id, Generation: generation}, extents[generation]); len(missing) > 0 {
 			ranges[generation] = missing
+		}
+	}
+	// An empty range keeps the archive from taking an evicted prefix for a trim.
+	if state, err := e.loadDurableState(id); err == nil && state.Extent.Start.Offset > state.GetFirstOffset() {
+		if extent, found := extents[state.Generation]; found {
+			ranges[state.Generation] = slices.Insert(ranges[state.Generation], 0, store.Extent{Start: extent.Start, End: extent.Start})
 		}
 	}
 	return ranges

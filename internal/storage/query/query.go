@@ -91,3 +91,11 @@ func (q Query) CheckProgress(answer Answer) error {
 	}
 	return fmt.Errorf("%w: from=%d until=%d", ErrNoProgress, q.From, q.Until)
 }
+
+// GetStartOffset returns the offset at which the search begins.
+func (q Query) GetStartOffset() uint64 {
+	if q.Kind == LookupKey {
+		return q.Until - 1
+	}
+	return q.From
+}

@@ -26,8 +26,11 @@ func (s *Store) FindEvictionEnd(start, limit Position, sizeBytes uint64) (Positi
 	return end, nil
 }
 
-// IsSegmentStart reports whether a segment or a missing range begins at position.
-func (s *Store) IsSegmentStart(position Position) bool {
-	v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Byte > position.Byte })
-	return err == nil && v.start == position
+// FindSegment returns the bounds of the segment or missing range that has streamByte, or else of the nearest one.
+func (s *Store) FindSegment(streamByte uint64) (Extent, error) {
+	v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Byte > streamByte })
+	if err != nil {
+		return Extent{}, err
+	}
+	return Extent{Start: v.start, End: v.end}, nil
 }

@@ -83,7 +83,7 @@ func TestLostObjectIsUploadedAgain(t *testing.T) {
 		require.Zero(t, getStatus(t, c).PendingLogCount)
 		response, err := c.Admin().VerifyBackup(t.Context(), &weirv1.VerifyBackupRequest{})
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "lost-object", func(check require.TestingT) { require.Empty(check, response.Failures) })
+		require.Empty(t, response.Failures)
 	})
 }
 

@@ -190,6 +190,8 @@ func TestLostObjectOfEvictedRecordsIsAnError(t *testing.T) {
 		require.Less(t, len(page.Records), 125)
 		require.Equal(t, expected[:len(page.Records)], page.Records)
 		require.ErrorContains(t, c.CompareReplicas(t.Context()), "only in the object store")
+		time.Sleep(3 * time.Minute)
+		require.Contains(t, getStatus(t, c).String(), "on neither this node's disk nor in an intact object")
 
 		c.ObjectStore.SetObject(key, content)
 		requireQueries(t, c, "log", expected)

@@ -1,15 +1,22 @@
 package seeded
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/test/virtual"
 )
 
 // drawEviction gives each node its own limit. Only the seeds with a backup and small segments evict.
@@ -41,7 +48,67 @@ func (s *scenario) listSegmentObjects(log ids.LogID) (objects []segmentObject) {
 
 // isUploaded is false in a run without evictions, whose replicas must keep all records by themselves.
 func (s *scenario) isUploaded(log ids.LogID, offset uint64) bool {
-	return s.hasEvictions && slices.ContainsFunc(s.listSegmentObjects(log), func(object segmentObject) bool {
-		return object.startOffset <= offset && offset < object.endOffset
+	return s.hasEvictions && containsOffset(s.listSegmentObjects(log), offset)
+}
+
+// findEvictedBeforeArchives returns whether an archive of log begins after an offset that a segment object still has. See
+// evicted-archive in docs/known-issues.md.
+func (s *scenario) findEvictedBeforeArchives(log *logState) func(offset uint64) bool {
+	var evicted []segmentObject
+	for _, archive := range s.archives {
+		if !s.hasEvictions || archive.Log != log.name {
+			continue
+		}
+		for _, object := range s.listSegmentObjects(ids.LogID(archive.LogId)) {
+			object.endOffset = min(object.endOffset, archive.FirstOffset)
+			evicted = append(evicted, object)
+		}
+	}
+	return func(offset uint64) bool { return containsOffset(evicted, offset) }
+}
+
+func containsOffset(objects []segmentObject, offset uint64) bool {
+	return slices.ContainsFunc(objects, func(object segmentObject) bool { return object.startOffset <= offset && offset < object.endOffset })
+}
+
+// loseObject removes the newest segment object of a log while its replicas are stopped, if all of them still have those records.
+// They must not evict them before one has uploaded them again.
+func (s *scenario) loseObject() {
+	log := s.drawLog()
+	if !s.hasEvictions || log.mayTrim() {
+		return
+	}
+	s.restoreHealth()
+	s.sleepBetween(5*time.Second, 10*time.Second)
+	description := s.describeSettledLog(log)
+	id, replicas := ids.LogID(description.Id), s.ListReplicas(description)
+	s.crashNodes(replicas...)
+	objects := s.listSegmentObjects(id)
+	isLost := len(objects) > 0 && objects[0].startOffset < objects[0].endOffset &&
+		!slices.ContainsFunc(replicas, func(node *virtual.Node) bool { return !s.storesFrom(node, id, objects[0].startByte) })
+	if isLost {
+		s.logEvent("loses", "object", objects[0].key)
+		s.ObjectStore.SetObject(objects[0].key, nil)
+		replicas[0].Settings.Eviction.LocalHistoryBytes = 0
+	}
+	s.restoreHealth()
+	s.WaitUntil("the lost object is replaced", func(context.Context) error {
+		if isLost && (!s.isUploaded(id, objects[0].startOffset) || !s.isUploaded(id, objects[0].endOffset-1)) {
+			return fmt.Errorf("no object has the records of %s", objects[0].key)
+		}
+		return nil
 	})
+}
+
+// storesFrom reports whether the stopped node has all of log from startByte on.
+func (s *scenario) storesFrom(node *virtual.Node, log ids.LogID, startByte uint64) bool {
+	logState, err := readLogState(node.Disk, log)
+	require.NoError(s.t, err)
+	if logState == nil || len(readStoreLayout(node.Disk, log).missing) > 0 {
+		return false
+	}
+	saved, _ := checkpoint.Decode(logState.Checkpoint) // A replica without one has evicted nothing.
+	state, err := apply.DecodeState(saved)
+	require.NoError(s.t, err)
+	return state.Extent.Start.Byte <= startByte
 }

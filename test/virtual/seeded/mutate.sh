@@ -101,6 +101,11 @@ check_mutation 'unmasked store gets a manifest' storage/store/manifest_file.go \
 	'return s.firstOffset > s.recordedFirstOffset &&' 'return s.manifestEnd.Byte == 0 || s.firstOffset > s.recordedFirstOffset &&' \
 	heal $first_upgrade_seed
 check_mutation 'no store is converted' storage/engine/convert.go 'v == nil || !v.isUpgraded' 'true' heal $first_upgrade_seed
+check_mutation 'eviction becomes a trim' storage/engine/eviction.go \
+	'l.state.AdvanceStart(start)' 'l.state.AdvanceStart(start); l.state.TrimmedOffset = start.Offset' 'heal|restart'
+check_mutation 'eviction reads no object' backup/eviction.go 'err = s.secureRange(ctx, local, locations, extent)' '' lose-object
+check_mutation 'new history forgets the former objects' core/sequencer/history.go \
+	's.selectLongestUploads()' 'UploadedHistory{}' force-recovery
 # The join of split segments would repair this mutation.
 add_edit storage/engine/join.go 'log.needsJoin = true' 'return'
 check_mutation 'segment ends at a local size' storage/store/write.go \

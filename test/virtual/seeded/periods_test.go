@@ -136,9 +136,10 @@ func (s *scenario) describeRecovery(log *logState, former history.Contents, peri
 		recovery.KeptIDs = former.IDs[min(former.CountRecordsBelow(period.trimmedOffset), endIndex):endIndex]
 	}
 	trimmedOffset := max(period.trimmedOffset, change.trimmedOffset)
+	isEvicted := s.findEvictedBeforeArchives(log)
 	for id, operation := range log.appends {
 		isErased := operation.Offset >= change.erasedOffset && operation.StartTime < change.erasureTime
-		if isErased || operation.Offset < trimmedOffset {
+		if isErased || operation.Offset < trimmedOffset || isEvicted(operation.Offset) {
 			recovery.IsArchived[id] = true
 		}
 	}

@@ -94,6 +94,7 @@ func (s *scenario) exportArchive(ctx context.Context, archive *weirv1.Archive) e
 		}
 	}
 	s.logEvent("has exported", "archive", archive)
+	s.archives = append(s.archives, archive)
 	_, err := admin.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: archive.Node, Id: archive.Id})
 	return err
 }

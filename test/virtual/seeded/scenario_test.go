@@ -35,6 +35,7 @@ type scenario struct {
 	hasEvictions bool
 	// isArchived has the records of all archives that have been exported.
 	isArchived map[history.ID]bool
+	archives   []*weirv1.Archive
 
 	// members are the nodes that have not been decommissioned. They are never fewer than initialNodeCount.
 	members          []*virtual.Node

@@ -1,0 +1,184 @@
+package backup
+
+// This file finds the objects that the store has lost or damaged after it acknowledged them, and replaces them from the local replicas.
+// Its pace is a fixed rate of requests, so a small cluster finds a loss within minutes, and a node of 5,000 replicas within a week.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/engine"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const (
+	// segmentAuditInterval is how often a node checks the segment objects of its next replica.
+	segmentAuditInterval = 2 * time.Minute
+	// A node lists its tail objects every minTailAuditInterval, or every tailAuditIntervalPerObject for each that it expects.
+	minTailAuditInterval       = 30 * time.Second
+	tailAuditIntervalPerObject = 250 * time.Millisecond
+)
+
+// auditor is the state of the audit. One goroutine owns it.
+type auditor struct {
+	*Service
+	tailTime, segmentTime time.Time
+	// hasLostTail lasts until segment objects have replaced it.
+	hasLostTail bool
+	lastLog     ids.LogID
+	// failures has the logs whose last audit has failed. One of them is repeated with each further log.
+	failures map[ids.LogID]error
+}
+
+func (s *Service) newAudit() func(context.Context, *bucket.Bucket) error {
+	a := &auditor{Service: s, tailTime: time.Now(), segmentTime: time.Now(), failures: map[ids.LogID]error{}}
+	return a.runDueAudits
+}
+
+func (a *auditor) runDueAudits(ctx context.Context, target *bucket.Bucket) error {
+	local := a.member.Node()
+	if local == nil {
+		return nil
+	}
+	var tailErr error
+	if time.Since(a.tailTime) >= max(minTailAuditInterval, time.Duration(target.CountOwnTails())*tailAuditIntervalPerObject) {
+		a.tailTime, tailErr = time.Now(), a.auditTails(ctx, local, target)
+	}
+	if time.Since(a.segmentTime) >= segmentAuditInterval {
+		a.segmentTime = time.Now()
+		for _, log := range a.selectLogs(local) {
+			delete(a.failures, log)
+			// The other jobs report a store that does not answer.
+			if err := a.auditSegments(ctx, local, target, log); objectsource.IsLoss(err) && !errors.Is(err, objectstore.ErrUnknown) {
+				a.failures[log] = fmt.Errorf("log_id=%d: %w", log, err)
+			}
+		}
+	}
+	if len(a.failures) > 0 {
+		return a.failures[slices.Min(slices.Collect(maps.Keys(a.failures)))]
+	}
+	return tailErr
+}
+
+// selectLogs returns the next replica that has segment objects, and any that has failed.
+func (a *auditor) selectLogs(local *node.Node) (logs []ids.LogID) {
+	var first, next ids.LogID
+	for log := range local.IterateLogs {
+		if history, err := local.GetLocalHistory(log); err != nil || history.UploadedByte == 0 {
+			continue
+		}
+		first = min(cmp.Or(first, log), log)
+		if log > a.lastLog {
+			next = min(cmp.Or(next, log), log)
+		}
+	}
+	a.lastLog = cmp.Or(next, first)
+	for log := range a.failures {
+		logs = append(logs, log)
+		break
+	}
+	if a.lastLog != 0 && !slices.Contains(logs, a.lastLog) {
+		logs = append(logs, a.lastLog)
+	}
+	return logs
+}
+
+// auditTails replaces a lost tail object by a segment object of each replica that may have had a range in it.
+func (a *auditor) auditTails(ctx context.Context, local *node.Node, target *bucket.Bucket) (logErr error) {
+	name, err := target.FindLostTail(ctx, a.member.NodeID())
+	if name != "" {
+		a.logger.Warn("uploading recent records again, because a tail object is lost", "object", name)
+	}
+	a.hasLostTail = a.hasLostTail || name != ""
+	if err != nil || !a.hasLostTail {
+		return nil //nolint:nilerr // The other jobs report a store that does not answer.
+	} else if err := a.checkIdentity(ctx); err != nil {
+		return err
+	}
+	for _, log := range slices.Collect(local.IterateLogs) {
+		c, _ := captureLog(local, log) // A replica without a state has uploaded nothing.
+		if c == nil || log == ids.CatalogLog || !c.committed.HasUncoveredTail() {
+			continue
+		}
+		readErr, storeErr := a.uploadStateAgain(ctx, local, target, c)
+		if storeErr != nil {
+			return storeErr
+		}
+		logErr = cmp.Or(logErr, wrapReadError(log, readErr))
+	}
+	a.hasLostTail = false
+	return logErr
+}
+
+// auditSegments lists all segment objects of log, and reads those of a random local segment.
+func (a *auditor) auditSegments(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID) error {
+	history, err := local.GetLocalHistory(log)
+	if err != nil {
+		return err
+	}
+	if err := a.auditLocalRecords(ctx, local, target, log, &history); err != nil || !history.HasEvictedRecords() {
+		return err
+	}
+	locations, err := a.tiering.listLocations(ctx, log)
+	if err == nil && len(locations) > 0 && locations[0].FirstOffset < history.Extent.Start.Offset {
+		err = a.tiering.CheckListing(ctx, locations, store.Extent{End: history.Extent.Start})
+	}
+	if err != nil {
+		return fmt.Errorf("records below offset %d are on neither this node's disk nor in an intact object: %w", history.Extent.Start.Offset, err)
+	}
+	return nil
+}
+
+func (a *auditor) auditLocalRecords(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID, history *engine.LocalHistory) error {
+	locations, err := a.listOwnLocations(ctx, local, log)
+	if err != nil {
+		return err
+	}
+	stored := history.Extent.Subtract(history.Missing)
+	startByte, endByte := stored[len(stored)-1].Start.Byte, min(findUploadedByte(locations), history.Extent.End.Byte)
+	if startByte >= endByte {
+		return nil
+	}
+	replacedBytes := a.tiering.replacedBytes.Load()
+	_, err = a.secureSegment(ctx, local, locations, log, startByte+rand.Uint64N(endByte-startByte), endByte)
+	for err == nil && startByte < endByte {
+		startByte, err = a.tiering.FindGap(ctx, locations, startByte, endByte)
+		if err == nil && startByte < endByte {
+			startByte, err = a.secureSegment(ctx, local, locations, log, startByte, endByte)
+		}
+	}
+	if err != nil || a.tiering.replacedBytes.Load() == replacedBytes {
+		return err
+	}
+	// The lost object may have had the latest checkpoint.
+	c, err := captureLog(local, log)
+	if c == nil || c.committed.Segment.Byte < endByte {
+		return err
+	}
+	return errors.Join(a.uploadStateAgain(ctx, local, target, c))
+}
+
+// secureSegment is secureRange for the retained frames before endByte of the local segment that has streamByte. It returns their end.
+func (a *auditor) secureSegment(
+	ctx context.Context, local *node.Node, locations []objectsource.Location, log ids.LogID, streamByte, endByte uint64,
+) (uint64, error) {
+	extent, err := local.FindRetainedSegment(log, streamByte)
+	if extent.End.Byte > endByte {
+		extent.End = store.Position{Byte: endByte}
+	}
+	if err == nil {
+		err = a.secureRange(ctx, local, locations, extent)
+	}
+	return extent.End.Byte, err
+}
