@@ -81,6 +81,8 @@ type Transport interface {
 	NewOutbox() *transport.Outbox
 	IsCongested(peer ids.NodeID, isCatchUp bool) bool
 	MedianRoundTrip() time.Duration
+	PollMessages(deliver func(messages []raft.Message)) (hasSockets bool)
+	StopPolling()
 }
 
 // Snapshots is the part of *snapshot.Manager that shards use.

@@ -6,7 +6,8 @@
 // with the load, and the cost per append falls. An iteration with much work runs the shards concurrently, each
 // with frames of its own.
 //
-// Under load, proposals and replication messages wait for the next cycle (load_meter.go, cycle.go).
+// Under load, proposals and replication messages wait for the next cycle (load_meter.go, cycle.go). A cycle reads the
+// peers' sockets itself.
 //
 // One goroutine at a time owns the loop. A goroutine that delivers a few inputs to an idle loop (a client's
 // stream, a peer's replication lane, the WAL's writer) runs the iteration itself, which saves a wake-up. All other
@@ -18,6 +19,6 @@
 // # Bounds
 //
 // Queued appends beyond a shard's limit get busy. Queued entries from peers beyond the limit stall that peer's
-// replication lane, but not its control lane. Link resets and
+// replication lane, but not its control lane. A cycle's own reads have a limit per peer instead. Link resets and
 // suspicions merge per peer, and reach a bounded number of replicas in each iteration.
 package shard

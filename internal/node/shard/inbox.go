@@ -72,11 +72,11 @@ func newInbox(loop *eventLoop, limitBytes int) *inbox {
 	return b
 }
 
-// addMessages queues the messages that isOwned selects. It waits while the lane's queue is full.
-func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwned func(ids.LogID) bool) {
+// addMessages queues the messages that isOwned selects. If mayWait, it waits while the lane's queue is full.
+func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwned func(ids.LogID) bool, mayWait bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for b.pending.messageBytes[lane] >= b.limitBytes && !b.isClosed {
+	for mayWait && b.pending.messageBytes[lane] >= b.limitBytes && !b.isClosed {
 		b.loop.wake() // A cycle must not limit the throughput.
 		b.drained.Wait()
 	}

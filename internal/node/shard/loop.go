@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
@@ -68,6 +69,8 @@ type eventLoop struct {
 	now       time.Duration
 	wallClock int64
 	health    *health.Table
+	// isPolling means that small frames from peers wait for pollPeers.
+	isPolling bool
 	// outputs has one element per shard. Shards that run in sequence share the first.
 	outputs []*output
 }
@@ -195,10 +198,11 @@ func (l *eventLoop) iterate() bool {
 	l.now, l.wallClock = now.Sub(l.set.config.StartTime), now.UnixNano()+l.set.clockOffset.Load()
 	l.health = l.set.services.LoadHealth()
 	l.progress.beginIteration(l.now)
-	work := l.pendingWork.Swap(0)
 	roundTrip := l.set.services.Transport.MedianRoundTrip()
 	l.load.update(l.now, l.set.config.ThreadCount, roundTrip)
 	l.cycle.beginIteration(l.now, l.load.getCyclePeriod(), roundTrip)
+	l.pollPeers()
+	work := l.pendingWork.Swap(0)
 	if work >= minParallelWork && len(shards) > 1 {
 		// What the first output holds must precede what its shards emit through other outputs.
 		l.flushMessages()
@@ -238,6 +242,25 @@ func (l *eventLoop) iterate() bool {
 	l.isIterationScheduled.Store(isWriting && l.cycle.phase == unbatched &&
 		l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
 	return !l.state.CompareAndSwap(loopOwned, 0)
+}
+
+// pollPeers takes the frames that have waited in their sockets for this cycle. They cause no cycle, so every one runs.
+func (l *eventLoop) pollPeers() {
+	switch peers := l.set.services.Transport; l.cycle.phase {
+	case unbatched:
+		if l.isPolling {
+			l.isPolling = false
+			peers.StopPolling()
+		}
+	case betweenCycles:
+	default:
+		l.isPolling = peers.PollMessages(func(messages []raft.Message) {
+			l.set.queueMessages(transport.LaneReplication, messages, false)
+		})
+		if l.isPolling {
+			l.cycle.schedule(l.cycle.period)
+		}
+	}
 }
 
 // runConcurrently lets the owner and its helpers claim one shard at a time, so that a helper whose thread is slow to

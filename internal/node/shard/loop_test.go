@@ -4,11 +4,14 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 // Each caller waits for its task, so a lost request blocks the test, and the race detector reports a second owner.
@@ -59,4 +62,35 @@ func TestPanicInInlineIterationEndsProcess(t *testing.T) {
 	}
 	set.findShard(testLog).inbox.addTargetedTask(nil, func() { panic(message) })
 	set.loop.iterateInline()
+}
+
+// polledTransport has sockets, but no messages.
+type polledTransport struct {
+	Transport
+	pollCount atomic.Int64
+	isPolling atomic.Bool
+}
+
+func (p *polledTransport) PollMessages(func([]raft.Message)) (hasSockets bool) {
+	p.isPolling.Store(true)
+	p.pollCount.Add(1)
+	return true
+}
+
+func (p *polledTransport) StopPolling() { p.isPolling.Store(false) }
+
+// A frame in a polled socket causes no iteration, so the loop must not stop polling without saying so.
+func TestLoopPollsWithoutInputsUntilBatchingEnds(t *testing.T) {
+	set := startTestLeader(t)
+	peers := &polledTransport{}
+	s := set.findShard(testLog)
+	require.NoError(t, s.call(func() {
+		peers.Transport, set.services.Transport = set.services.Transport, peers
+		set.loop.load.sampleTime = time.Hour
+		set.loop.load.cyclePeriod.Store(int64(testPeriod))
+	}))
+	set.loop.runOrScheduleCycle()
+	require.Eventually(t, func() bool { return peers.pollCount.Load() > 30 }, time.Minute, time.Millisecond)
+	require.NoError(t, s.call(func() { set.loop.load.sampleTime = -time.Hour }))
+	require.Eventually(t, func() bool { return !peers.isPolling.Load() }, time.Minute, time.Millisecond)
 }

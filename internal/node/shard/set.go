@@ -98,19 +98,24 @@ func (set *Set) SetCacheLimit(limitBytes int64) {
 
 // DeliverMessages queues the messages of one frame. It waits while an inbox is full.
 func (set *Set) DeliverMessages(lane transport.Lane, messages []raft.Message) {
+	set.queueMessages(lane, messages, true)
+	if lane == transport.LaneControl {
+		set.loop.wake() // This goroutine also reads the heartbeats.
+	} else {
+		set.loop.runOrScheduleCycle()
+	}
+}
+
+// queueMessages exceeds the limits of the inboxes unless mayWait is set.
+func (set *Set) queueMessages(lane transport.Lane, messages []raft.Message, mayWait bool) {
 	var hasMessages [maxShards]bool
 	for i := range messages {
 		hasMessages[set.findShardIndex(messages[i].Log)] = true
 	}
 	for index, s := range set.shards {
 		if hasMessages[index] {
-			s.inbox.addMessages(lane, messages, func(log ids.LogID) bool { return set.findShardIndex(log) == index })
+			s.inbox.addMessages(lane, messages, func(log ids.LogID) bool { return set.findShardIndex(log) == index }, mayWait)
 		}
-	}
-	if lane == transport.LaneControl {
-		set.loop.wake() // This goroutine also reads the heartbeats.
-	} else {
-		set.loop.runOrScheduleCycle()
 	}
 }
 

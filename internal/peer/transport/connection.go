@@ -14,6 +14,8 @@ import (
 type connection struct {
 	net.Conn
 	socket net.Conn
+	// reader is the source of Read. It belongs to the connection's reader.
+	reader io.Reader
 	// rawSocket is nil if socket has no descriptor, and records is nil without TLS.
 	rawSocket syscall.RawConn
 	records   *recordCollector
@@ -32,9 +34,10 @@ func newConnection(netConn net.Conn, addTLS func(net.Conn, *tls.Config) *tls.Con
 	c := &connection{Conn: netConn, socket: netConn, closed: make(chan struct{})}
 	c.rawSocket = socket.FindRawSocket(netConn)
 	if config != nil {
-		c.records = &recordCollector{Conn: netConn}
+		c.records = &recordCollector{Conn: netConn, reader: netConn}
 		c.Conn = addTLS(c.records, config)
 	}
+	c.reader = c.Conn
 	return c
 }
 
@@ -65,15 +68,22 @@ type recordCollector struct {
 	mutex        sync.Mutex
 	isCollecting bool
 	collected    []byte
-	// limitedReader, if not nil, replaces the socket for reads. It belongs to the connection's reader.
-	limitedReader io.Reader
+	// reader is the socket, or what replaces it for reads. It belongs to the connection's reader.
+	reader io.Reader
 }
 
-func (r *recordCollector) Read(buffer []byte) (int, error) {
-	if r.limitedReader != nil {
-		return r.limitedReader.Read(buffer)
+func (r *recordCollector) Read(buffer []byte) (int, error) { return r.reader.Read(buffer) }
+
+// Read returns plaintext.
+func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+// setSocketReader replaces the socket for later reads.
+func (c *connection) setSocketReader(reader io.Reader) {
+	if c.records == nil {
+		c.reader = reader
+	} else {
+		c.records.reader = reader
 	}
-	return r.Conn.Read(buffer)
 }
 
 // limitReads makes the TLS layer see the end of the socket after limitBytes, until the call of removeLimit.
@@ -81,8 +91,8 @@ func (c *connection) limitReads(limitBytes int64) (removeLimit func()) {
 	if c.records == nil {
 		return func() {}
 	}
-	c.records.limitedReader = io.LimitReader(c.socket, limitBytes)
-	return func() { c.records.limitedReader = nil }
+	c.setSocketReader(io.LimitReader(c.socket, limitBytes))
+	return func() { c.setSocketReader(c.socket) }
 }
 
 func (r *recordCollector) Write(record []byte) (int, error) {

@@ -17,6 +17,8 @@
 //
 // Outbox.FlushDue holds deferrable messages for a few round trips, so that they share packets with others.
 //
+// A receiver under load can take the frames of the replication lane at times of its own choice (polling.go).
+//
 // # Witnessed WAL positions
 //
 // Every frame of Raft messages, and every heartbeat, carries the sender's durable WAL position. The receiver records the

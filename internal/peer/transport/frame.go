@@ -70,28 +70,35 @@ type frameReader struct {
 	// overflow holds a frame that is larger than the buffer of reader. It grows with the bytes that
 	// arrive, not with the length that the header declares.
 	overflow bytes.Buffer
+	// frameBytes is the size of the incomplete frame, or 0 before its header.
+	frameBytes int
 }
 
 func newFrameReader(source io.Reader, bufferBytes int) *frameReader {
 	return &frameReader{reader: bufio.NewReaderSize(source, bufferBytes)}
 }
 
-// readFrame returns the next frame. The body is valid until the next call.
+// readFrame returns the next frame. The body is valid until the next call. After a temporary error of the source, the
+// next call continues the same frame.
 func (r *frameReader) readFrame(limitBytes int) (frameType, []byte, error) {
-	releaseBuffer(r.overflow.Bytes())
-	r.overflow = bytes.Buffer{}
-	header, err := r.reader.Peek(frameHeaderBytes)
+	if r.frameBytes == 0 {
+		releaseBuffer(r.overflow.Bytes())
+		r.overflow = bytes.Buffer{}
+		header, err := r.reader.Peek(frameHeaderBytes)
+		if err != nil {
+			return 0, nil, err
+		}
+		bodyBytes := binary.LittleEndian.Uint32(header)
+		if uint64(bodyBytes) > uint64(limitBytes) {
+			return 0, nil, fmt.Errorf("%w: bodyBytes=%d exceeds limitBytes=%d", ErrMalformed, bodyBytes, limitBytes)
+		}
+		r.frameBytes = frameHeaderBytes + int(bodyBytes)
+	}
+	frame, err := r.readBytes(r.frameBytes)
 	if err != nil {
 		return 0, nil, err
 	}
-	bodyBytes := binary.LittleEndian.Uint32(header)
-	if uint64(bodyBytes) > uint64(limitBytes) {
-		return 0, nil, fmt.Errorf("%w: bodyBytes=%d exceeds limitBytes=%d", ErrMalformed, bodyBytes, limitBytes)
-	}
-	frame, err := r.readBytes(frameHeaderBytes + int(bodyBytes))
-	if err != nil {
-		return 0, nil, err
-	}
+	r.frameBytes = 0
 	expected := binary.LittleEndian.Uint32(frame[4:])
 	if actual := crc32.Checksum(frame[frameHeaderBytes-1:], castagnoliTable); actual != expected {
 		return 0, nil, fmt.Errorf("%w: checksum=%08x, expected %08x", ErrMalformed, actual, expected)
@@ -102,8 +109,10 @@ func (r *frameReader) readFrame(limitBytes int) (frameType, []byte, error) {
 // readBytes consumes count bytes, without copying them if they fit in the read buffer.
 func (r *frameReader) readBytes(count int) ([]byte, error) {
 	if count > r.reader.Size() {
-		r.overflow = *bytes.NewBuffer(acquireBuffer())
-		_, err := io.CopyN(&r.overflow, r.reader, int64(count))
+		if r.overflow.Cap() == 0 {
+			r.overflow = *bytes.NewBuffer(acquireBuffer())
+		}
+		_, err := io.CopyN(&r.overflow, r.reader, int64(count-r.overflow.Len()))
 		return r.overflow.Bytes(), err
 	}
 	data, err := r.reader.Peek(count)

@@ -7,12 +7,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -25,7 +26,7 @@ var readBufferBytes = [LaneCount]int{LaneControl: 32 << 10, LaneReplication: 512
 func (t *Transport) acceptConnections() {
 	var slots handshakeSlots
 	for {
-		socket, err := t.config.Listener.Accept()
+		netConn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || (err != nil && t.ctx.Err() != nil) {
 			return
 		}
@@ -34,7 +35,7 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		c := newConnection(socket, tls.Server, t.config.ServerTLS)
+		c := newConnection(netConn, tls.Server, t.config.ServerTLS)
 		slots.acquire(c)
 		t.goroutines.Go(func() {
 			removeLimit := c.limitReads(maxHandshakeBytes)
@@ -45,7 +46,7 @@ func (t *Transport) acceptConnections() {
 				err = t.serveConnection(c, p, request.Lane)
 			}
 			if err != nil {
-				t.logConnectionError(fmt.Errorf("connection from address=%s: %w", socket.RemoteAddr(), err))
+				t.logConnectionError(fmt.Errorf("connection from address=%s: %w", netConn.RemoteAddr(), err))
 				t.connections.release(c)
 			}
 		})
@@ -71,18 +72,30 @@ func (t *Transport) serveConnection(c *connection, p *peer, lane Lane) error {
 // readLane delivers the frames of c until it fails. If shouldOffer is set, the first frame, which proves that the
 // dialer has finished its handshake, makes c available to the lane's writer.
 func (t *Transport) readLane(c *connection, p *peer, lane Lane, shouldOffer bool) error {
-	r := laneReader{transport: t, peer: p, lane: lane, bootEpoch: c.peerBootEpoch, source: c}
-	frames := newFrameReader(&r, readBufferBytes[lane])
+	r := &laneReader{transport: t, peer: p, lane: lane, bootEpoch: c.peerBootEpoch, source: c, shouldOffer: shouldOffer}
+	r.frames = newFrameReader(r, readBufferBytes[lane])
+	waitForFrame := func() (frameType, []byte, error) {
+		r.mutex.Lock()
+		return r.frames.readFrame(MaxFrameBytes)
+	}
+	if lane == LaneReplication && c.rawSocket != nil {
+		waitForFrame = r.waitForFrame
+		c.setSocketReader(&r.nonblocking)
+		defer t.polled.add(r)()
+	}
+	deliver := func(messages []raft.Message) {
+		p.delivering[lane].Add(1)
+		t.config.Handler.HandleMessages(p.id, lane, messages)
+		p.delivering[lane].Add(-1)
+	}
 	for {
-		kind, body, err := frames.readFrame(MaxFrameBytes)
+		kind, body, err := waitForFrame()
+		if err == nil {
+			err = r.handleFrame(kind, body, deliver)
+		}
+		r.err = err
+		r.mutex.Unlock()
 		if err != nil {
-			return err
-		}
-		if shouldOffer {
-			shouldOffer = false
-			p.links[lane].offerConnection(c)
-		}
-		if err := r.handleFrame(kind, body); err != nil {
 			return err
 		}
 	}
@@ -94,8 +107,18 @@ type laneReader struct {
 	peer      *peer
 	lane      Lane
 	bootEpoch uint64
-	source    io.Reader
-	messages  []raft.Message
+	source    *connection
+	// isPolled means that small frames do not wake the goroutine. It belongs to the caller of PollMessages.
+	isPolled bool
+
+	// mutex is held from the read of a frame to the end of its delivery. It guards the remaining fields.
+	mutex       sync.Mutex
+	nonblocking socket.NonblockingReader
+	frames      *frameReader
+	messages    []raft.Message
+	shouldOffer bool
+	// err is the first failure, after which nothing is delivered.
+	err error
 }
 
 // Read counts activity in bytes, not frames, so that a large frame on a slow network is not silence.
@@ -105,9 +128,13 @@ func (r *laneReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (r *laneReader) handleFrame(kind frameType, body []byte) error {
+func (r *laneReader) handleFrame(kind frameType, body []byte, deliver func([]raft.Message)) error {
 	t := r.transport
 	p := r.peer
+	if r.shouldOffer {
+		r.shouldOffer = false
+		p.links[r.lane].offerConnection(r.source)
+	}
 	switch {
 	case kind == frameMessages:
 		position, messages, err := decodeMessages(body, p.id, t.config.Node, r.messages[:0])
@@ -118,9 +145,7 @@ func (r *laneReader) handleFrame(kind frameType, body []byte) error {
 		if len(messages) == 0 {
 			return nil
 		}
-		p.delivering[r.lane].Add(1)
-		t.config.Handler.HandleMessages(p.id, r.lane, messages)
-		p.delivering[r.lane].Add(-1)
+		deliver(messages)
 		clear(messages)
 		r.messages = messages
 	case kind == frameHeartbeat && len(body) <= maxHeartbeatBytes:

@@ -21,6 +21,7 @@ type Transport struct {
 	startPosition uint64
 	witnesses     witnessTable
 	connections   *connectionRegistry
+	polled        polledReaders
 
 	ctx          context.Context
 	cancel       context.CancelCauseFunc

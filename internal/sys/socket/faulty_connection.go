@@ -54,6 +54,12 @@ func WaitForReceiveRate(connection net.Conn, sizeBytes int) {
 	}
 }
 
+// HasReceiveRate reports whether WaitForReceiveRate may block.
+func HasReceiveRate(connection net.Conn) bool {
+	faulty, isFaulty := connection.(*faultyConnection)
+	return isFaulty && faulty.network.receiveRate.limiter.Load() != nil
+}
+
 // Read implements net.Conn.
 func (c *faultyConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
