@@ -14,11 +14,12 @@ const (
 	// The ideal period is weirv1.MaxBatchPeriod at referenceRate entries per second on referenceCoreCount cores. It follows
 	// the square root of the rate, which minimises the sum of a cost per period and a wait per entry. It falls with the cores
 	// to the power of coreExponent, because a large node has the same cost per period, and more CPU time to spare.
-	coreExponent       = 1.5
+	coreExponent       = 1.6
 	referenceRate      = 6400
 	referenceCoreCount = 2
 	// From an ideal period of minOpenLoopPeriod on, a node batches if most of its appends are of open-loop publishers.
-	minOpenLoopPeriod = 3200 * time.Microsecond
+	// Their period is the ideal one rounded up, because a wait does not lower their rate.
+	minOpenLoopPeriod = 3 * time.Millisecond
 	// closedLoopDivisor shortens the ideal period for other publishers, whose rate may fall by as much as their latency rises.
 	closedLoopDivisor = 3
 	// A busy node writes busyRatePerCore entries per second, or its appends wait for the CPU for minNoticeableDelay. The loop
@@ -82,7 +83,10 @@ func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Dura
 	isWaitNegligible := isBusy && leastPeriod >= minNoticeableDelay
 	var batchPeriod, cyclePeriod time.Duration
 	switch {
-	case isOpenLoop && (isWaitNegligible || idealPeriod >= minOpenLoopPeriod):
+	case isOpenLoop && idealPeriod >= minOpenLoopPeriod:
+		batchPeriod = roundPeriod(max(2*idealPeriod, leastPeriod))
+		cyclePeriod = batchPeriod
+	case isOpenLoop && isWaitNegligible:
 		batchPeriod = roundPeriod(max(idealPeriod, leastPeriod))
 		cyclePeriod = batchPeriod
 	case isWaitNegligible:

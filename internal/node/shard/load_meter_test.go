@@ -15,10 +15,11 @@ func TestBatchPeriodFollowsTheLoad(t *testing.T) {
 		roundTrip, queueDelay, expected time.Duration
 	}{
 		"idle and distant":         {coreCount: 2, rate: 500, isOpenLoop: true, roundTrip: time.Second},
-		"open loop":                {coreCount: 2, rate: 2000, isOpenLoop: true, expected: 4 * ms},
+		"open loop":                {coreCount: 2, rate: 1200, isOpenLoop: true, expected: 4 * ms},
+		"faster open loop":         {coreCount: 2, rate: 2000, isOpenLoop: true, expected: 8 * ms},
 		"open loop on many cores":  {coreCount: 8, rate: 40_000, isOpenLoop: true},
-		"open loop on six cores":   {coreCount: 6, rate: 40_000, isOpenLoop: true, expected: 2 * ms},
-		"distant open loop":        {coreCount: 2, rate: 2000, isOpenLoop: true, roundTrip: 2 * ms, expected: 8 * ms},
+		"open loop on six cores":   {coreCount: 6, rate: 40_000, isOpenLoop: true, expected: 4 * ms},
+		"distant open loop":        {coreCount: 2, rate: 1200, isOpenLoop: true, roundTrip: 2 * ms, expected: 8 * ms},
 		"busy open loop":           {coreCount: 2, rate: 10_000, isOpenLoop: true, expected: 8 * ms},
 		"closed loop":              {coreCount: 2, rate: 8000, roundTrip: time.Second},
 		"busy closed loop":         {coreCount: 2, rate: 100_000, roundTrip: ms / 10},
