@@ -45,7 +45,7 @@ func TestNodeMakesOneGroupCommitPerPeriodOnlyUnderLoad(t *testing.T) {
 		linkDelay, period time.Duration
 		rate              int
 	}{
-		{50 * time.Microsecond, 4 * time.Millisecond, 2000},
+		{50 * time.Microsecond, 4 * time.Millisecond, 1250},
 		{50 * time.Microsecond, 8 * time.Millisecond, cycleLoadRate},
 		{time.Millisecond, 8 * time.Millisecond, cycleLoadRate},
 	} {
