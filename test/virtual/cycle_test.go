@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -112,5 +113,13 @@ func TestCyclesDoNotWaitForTheLeadersStalledDisk(t *testing.T) {
 		require.NoError(t, result.CheckCorrectness())
 		require.Zero(t, result.CountMissed())
 		require.Less(t, result.MaxMs, 50.0)
+	})
+}
+
+// These callers leave no quiet time, so their client detects the closed loop only once the nodes have begun to batch.
+func TestManyCallersThatWaitForEachResultEndTheBatchingQuickly(t *testing.T) {
+	runOnSingleCores(t, 50*time.Microsecond, func(t *testing.T, c *Cluster) {
+		result := c.StartLoad(loadgen.Config{Logs: 24, Publishers: 32, Duration: 2 * time.Second, RecordBytes: 16})()
+		require.Less(t, result.P99Ms, 0.5*weirv1.MaxBatchPeriod.Seconds()*1000)
 	})
 }

@@ -32,8 +32,11 @@ const (
 	periodRoundTrips = 4
 	// minBatchPeriod is the shortest period. Each is a power of two times that, so different ones still begin together.
 	minBatchPeriod = 2 * time.Millisecond
-	// loadSampleInterval is the least time between two decisions.
+	// loadSampleInterval is the time between two decisions.
 	loadSampleInterval = 100 * time.Millisecond
+	// Batching for open loops ends early once their surplus has fallen by maxSurplusDecline appends. A client with many
+	// callers can detect its closed loop only while the node batches, and until the end they all wait for each period.
+	maxSurplusDecline = 8
 )
 
 // loadMeter measures the load since sampleTime. The loop's owner has the fields that are not atomic.
@@ -50,6 +53,11 @@ type loadMeter struct {
 	// entryCount counts the written entries.
 	entryCount int
 	sampleTime time.Duration
+	// peakSurplus is the highest openLoopSurplus at the checks of hasLostOpenLoop. The next is due at surplusCheckTime.
+	peakSurplus      int64
+	surplusCheckTime time.Duration
+	// isOpenLoop is the verdict of the last decision.
+	isOpenLoop bool
 }
 
 // recordAppends may be called by any goroutine. Of concurrent calls, the one with the lower queue delay may win.
@@ -66,16 +74,29 @@ func (m *loadMeter) recordAppends(requests []*Append) {
 	m.openLoopSurplus.Add(int64(surplus))
 }
 
+// hasLostOpenLoop compares whole periods, because the appends of open loops arrive together and the others do not.
+func (m *loadMeter) hasLostOpenLoop(now time.Duration) bool {
+	if !m.isOpenLoop || !m.isBatching() || now < m.surplusCheckTime {
+		return false
+	}
+	m.surplusCheckTime = now + m.getCyclePeriod()
+	surplus := m.openLoopSurplus.Load()
+	m.peakSurplus = max(m.peakSurplus, surplus)
+	return surplus <= m.peakSurplus-maxSurplusDecline
+}
+
 // update decides anew, once per loadSampleInterval.
 func (m *loadMeter) update(now time.Duration, coreCount int, roundTrip time.Duration) {
-	if now-m.sampleTime < loadSampleInterval {
+	hasLostOpenLoop := m.hasLostOpenLoop(now)
+	if now-m.sampleTime < loadSampleInterval && !hasLostOpenLoop {
 		return
 	}
 	rate := float64(m.entryCount) / (now - m.sampleTime).Seconds()
 	m.entryCount = 0
 	m.sampleTime = now
 	queueDelay := time.Duration(m.queueDelay.Swap(0))
-	isOpenLoop := m.openLoopSurplus.Swap(0) > 0
+	isOpenLoop := m.openLoopSurplus.Swap(0) > 0 && !hasLostOpenLoop
+	m.isOpenLoop, m.peakSurplus, m.surplusCheckTime = isOpenLoop, 0, now+weirv1.MaxBatchPeriod
 	isBusy := rate >= float64(busyRatePerCore*coreCount) || queueDelay >= minNoticeableDelay
 	coreFactor := math.Pow(referenceCoreCount/float64(max(coreCount, referenceCoreCount)), coreExponent)
 	idealPeriod := time.Duration(float64(weirv1.MaxBatchPeriod) * math.Sqrt(rate/referenceRate) * coreFactor)
