@@ -108,6 +108,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Batching that follows the load](load-batching.md)
 - [Batch periods on any network](batch-periods.md)
 - [io_uring for the WAL](io-uring.md)
+- [Reading the peers' sockets in the cycles](polled-lanes.md)
 - [The cluster's roofline, and cycles in the event loop](cluster-roofline.md)
 - [What each runtime technique gains by itself](runtime-techniques.md)
 - [What limits the sustained rate](sustained-rate.md)

@@ -1,0 +1,32 @@
+# Reading the peers' sockets in the cycles
+
+## Problem
+
+A node in [cycles](batch-periods.md) handles a peer's frame only at its next cycle, but the frame still woke a thread on arrival. That cost the sender a wake-up, and the receiver a pass through
+the Go scheduler and a second read that found nothing. The frame was then decrypted on one core and run on another. [The estimate](io-uring.md) was 10 to 15% of the CPU time.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let the reading goroutines wait for the cycle | Not built. The runtime keeps every socket in its `epoll` set, so an arrival wakes a thread even if no goroutine waits |
+| An `epoll` set of our own, on duplicates of the descriptors | Not built. It replaces `net.Conn`, and slows the node that does not batch. Only it could cover hundreds of publishers' sockets |
+| **`SO_RCVLOWAT` of 128 KiB, and a read of each replication lane in each cycle** | Kept. Linux then wakes nobody for less, yet a read that does not block returns what is there. Lowering it wakes the reader |
+| Also poll every 0.4 or 0.7 ms until the period's appends are committed, and answer at once | Dropped. See the last row below |
+
+The goroutine of a lane remains, and takes turns with the loop. It reads whatever exceeds 128 KiB, so a high rate is still decrypted concurrently, and it sees the end of the connection at once.
+The control lane is never polled, so votes, reads and heartbeats do not wait. The probes on the replication lane wait for up to 3.6 ms at each end, against the 10 ms from which a round trip counts as worse.
+
+In virtual time no connection has a descriptor. The transport's tests on real sockets and the scenarios cover this path.
+
+## Results
+
+One build switched between the variants, on a machine with 32 AMD EPYC cores and no steal. Each figure is one run of 3 s: CPU time per append in µs; p99 in ms. Repeats differ by 5 to 10%.
+
+| | 12 nodes, 60,000/s, 10 publishers | 300 publishers | 3 nodes, 40,000/s, a period of 4 ms |
+|---|---|---|---|
+| Each frame wakes a thread | 77 and 81; 14.8 and 14.5 | 152; 23 | 51; 9.2 |
+| Polled | 79; 15.6 | 143; 42 | 51; 9.7 |
+| Polled, with the extra polls | 74; 14.8 | 140; 28 | 52; 10.9 |
+
+The estimate was too high for these rates. Three nodes have too few frames to gain. On six nodes that shared four cores, at 20,000/s, an append's system calls fell from 5.9 to 5.0, and its wake-ups from 1.3 to 1.0.
