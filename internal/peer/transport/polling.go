@@ -90,7 +90,8 @@ func (r *laneReader) poll(deliver func([]raft.Message)) {
 		for err == nil {
 			var kind frameType
 			var body []byte
-			if kind, body, err = r.frames.readFrame(MaxFrameBytes); err == nil {
+			kind, body, err = r.frames.readFrame(MaxFrameBytes)
+			if err == nil {
 				err = r.handleFrame(kind, body, deliver)
 			}
 		}
@@ -108,11 +109,13 @@ func (r *laneReader) waitForFrame() (kind frameType, body []byte, err error) {
 	waitErr := c.rawSocket.Read(func(descriptor uintptr) (isDone bool) {
 		// A poll never blocks, so this delays a Close only briefly.
 		r.mutex.Lock()
-		if err = r.err; err == nil {
+		err = r.err
+		if err == nil {
 			r.nonblocking = socket.NewDrainingReader(c.socket, descriptor)
 			kind, body, err = r.frames.readFrame(MaxFrameBytes)
 		}
-		if isLocked = !errors.Is(err, socket.ErrDrained); !isLocked {
+		isLocked = !errors.Is(err, socket.ErrDrained)
+		if !isLocked {
 			r.mutex.Unlock()
 		}
 		return isLocked
