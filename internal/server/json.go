@@ -53,6 +53,9 @@ func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 		if len(bytes.TrimSpace(content)) == 0 {
 			return io.EOF
 		}
+		if request, isAppend := message.(*weirv1.AppendRequest); isAppend && decodeUsualAppend(content, request) {
+			return checkPathFields(body, request)
+		}
 		if err := m.UnmarshalOptions.Unmarshal(content, message.(proto.Message)); err != nil {
 			return fmt.Errorf("%.1024s", err.Error()) // It quotes a token of any size.
 		}
@@ -62,10 +65,14 @@ func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 
 // Marshal implements runtime.Marshaler. It returns nothing for a response that writeRecordsJSON has written.
 func (m *jsonMarshaler) Marshal(message any) ([]byte, error) {
-	if _, hasRecords := message.(recordsResponse); hasRecords {
+	switch response := message.(type) {
+	case recordsResponse:
 		return nil, nil
+	case *weirv1.AppendResponse:
+		return encodeAppendResponse(response), nil
+	default:
+		return m.JSONPb.Marshal(message)
 	}
-	return m.JSONPb.Marshal(message)
 }
 
 // maxCopiedResponseBytes is the size below which a response gets its own copy of its records. They alias their whole

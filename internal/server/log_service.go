@@ -49,6 +49,7 @@ type logService struct {
 	entries          *entry.Forwarder
 	responses        *responseBudget
 	heartbeats       heartbeatSweeper
+	openLoop         openLoopDetector
 	unaryCallCount   atomic.Int64
 	entryStreamCount atomic.Int64
 	tailStreamCount  atomic.Int64
@@ -208,17 +209,22 @@ func (s *logService) runAppend(ctx context.Context, request *weirv1.AppendReques
 		return nil, err
 	}
 	defer endCall()
-	deadline, err := s.computeDeadline(ctx, request)
-	if err != nil {
-		return nil, err
+	if request.SendTime != nil {
+		deadline, err := s.computeDeadline(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
 	sendTime := s.clock.convertSendTime(s.clock.readMilliseconds(), request.SendTime.GetElapsedMs())
-	return forward.Append(ctx, s.forwarder, s.newAppendCall(request, sendTime), request, sendTime)
+	return forward.Append(ctx, s.forwarder, s.newAppendCall(request, sendTime, s.batchUnaryAppend(ctx)), request, sendTime)
 }
 
-func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.Time) forward.Call[*weirv1.AppendResponse] {
+func (s *logService) newAppendCall(
+	request *weirv1.AppendRequest, sendTime time.Time, isOpenLoop bool,
+) forward.Call[*weirv1.AppendResponse] {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
 		result, err := localNode.Append(ctx, node.Append{
 			Log:                log,
@@ -228,6 +234,7 @@ func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.
 			Producer:           request.Producer,
 			RecoveryGeneration: request.RecoveryGeneration,
 			SendTime:           sendTime,
+			IsOpenLoop:         isOpenLoop,
 			Origin:             s.chargeAppend(s.guard.GetCaller(ctx), connlimit.FindCall(ctx).QueueDelay()),
 		})
 		if err == nil {
@@ -235,5 +242,7 @@ func (s *logService) newAppendCall(request *weirv1.AppendRequest, sendTime time.
 		}
 		return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
 	}
-	return newLeaderCall(s, weirv1.LogServiceClient.Append, request, callLocal)
+	call := newLeaderCall(s, weirv1.LogServiceClient.Append, request, callLocal)
+	call.IsOpenLoop = isOpenLoop
+	return call
 }

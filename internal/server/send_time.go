@@ -80,12 +80,9 @@ func computeStreamTimeout(state *catalog.State, request *weirv1.StreamAppend, no
 	return computeTimeLeft(nowMs, request.SendTimeMs, timeout, keyedLog)
 }
 
-// computeDeadline returns the time after which request must not be proposed. ctx must have a deadline.
+// computeDeadline returns the time after which request, which has a send time, must not be proposed. ctx must have a deadline.
 func (s *logService) computeDeadline(ctx context.Context, request *weirv1.AppendRequest) (time.Time, error) {
 	deadline, _ := ctx.Deadline()
-	if request.SendTime == nil {
-		return deadline, nil
-	}
 	var keyedLog *catalog.Log
 	if request.IdempotencyKey != "" {
 		keyedLog = s.cluster.Catalog().LogByName(request.Log)

@@ -109,8 +109,8 @@ func (l *Listener) acceptFrom(source net.Listener) (net.Conn, error) {
 		}
 		l.chargeAccept()
 		connection := l.newConnection(netConn)
+		connection.Conn = socket.Wrap(netConn)
 		if l.limitBytes > 0 {
-			connection.Conn = socket.Wrap(netConn)
 			connection.reader = newSocketReader(connection)
 		}
 		excess := l.addConnection(connection)
@@ -340,6 +340,13 @@ func (c *Connection) AddWaitingStreams(delta int32) {
 func (c *Connection) CoalesceReads() {
 	if c != nil {
 		c.reader.shouldCoalesce.Store(true)
+	}
+}
+
+// DeferRead lets the next requests accumulate in the socket until readTime. c may be nil.
+func (c *Connection) DeferRead(readTime time.Time) {
+	if c != nil && c.reader != nil {
+		c.reader.readTime.Store(&readTime)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/sys/socket"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -31,6 +32,8 @@ type socketReader struct {
 	// shouldCoalesce requests one wait of CoalescingDelay, after the next read that empties the socket.
 	shouldCoalesce atomic.Bool
 	isDrained      bool
+	// readTime, unless nil, is the earliest time of the read that follows the next wait for data.
+	readTime atomic.Pointer[time.Time]
 	// needsGrant is true from the start, and from each wait for data, until the connection has waited for the CPU.
 	needsGrant bool
 	// backlogBytes is what remains of the bytes that the socket held after an earlier read.
@@ -90,6 +93,9 @@ func (r *socketReader) waitThenRead() error {
 		}
 		if !r.needsGrant {
 			break
+		}
+		if readTime := r.readTime.Swap(nil); readTime != nil && time.Until(*readTime) > 0 {
+			timer.Sleep(time.Until(*readTime))
 		}
 		r.connection.forgetWaits()
 		if err := r.connection.waitForCPU(); err != nil {

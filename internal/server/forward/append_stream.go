@@ -18,6 +18,8 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/nodeclock"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -38,11 +40,14 @@ type appendStream struct {
 	// requestDue is signalled when unsent grows.
 	requestDue chan struct{}
 
-	mutex sync.Mutex
-	// leaderTimeMs is the leader's clock in the response that arrived at responseTime. It is 0 before the first one.
-	// The stream then accepts no append.
-	leaderTimeMs  uint64
-	responseTime  time.Time
+	// clock has the leader's time from the first response on. The stream accepts no append before.
+	clock     nodeclock.Clock
+	startTime time.Time
+
+	mutex        sync.Mutex
+	responseTime time.Time
+	// batchPeriod is that of the leader's latest response.
+	batchPeriod   time.Duration
 	lastRequestID uint64
 	// results has a channel with a buffer of one for each append whose caller waits. It is nil once the stream is closed.
 	results map[uint64]chan streamResult
@@ -57,7 +62,8 @@ type streamResult struct {
 
 func newAppendStream(leaderName string) *appendStream {
 	return &appendStream{
-		leaderName: leaderName, requestDue: make(chan struct{}, 1), results: make(map[uint64]chan streamResult),
+		leaderName: leaderName, startTime: time.Now(), requestDue: make(chan struct{}, 1),
+		results: make(map[uint64]chan streamResult),
 	}
 }
 
@@ -119,12 +125,26 @@ func (s *appendStream) sendRequests(call weirv1.LogService_AppendStreamClient) {
 		case <-call.Context().Done():
 			return
 		}
+		if delay := s.computeSendDelay(); delay > 0 {
+			timer.Sleep(delay)
+		}
 		for appends := s.takeUnsent(); len(appends) > 0; appends = s.takeUnsent() {
 			if err := call.Send(&weirv1.AppendStreamRequest{Appends: appends}); err != nil {
 				return
 			}
 		}
 	}
+}
+
+// computeSendDelay returns the time until the leader's next batch period, if the first unsent append may wait for that.
+func (s *appendStream) computeSendDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unsent) == 0 || !s.unsent[0].IsOpenLoop {
+		return 0
+	}
+	now := time.Since(s.startTime)
+	return s.clock.RoundUp(now, s.batchPeriod) - now
 }
 
 func (s *appendStream) takeUnsent() []*weirv1.StreamAppend {
@@ -138,8 +158,9 @@ func (s *appendStream) takeUnsent() []*weirv1.StreamAppend {
 func (s *appendStream) handleResponse(response *weirv1.AppendStreamResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.leaderTimeMs = response.NodeTimeMs
 	s.responseTime = time.Now()
+	s.clock.AddResponse(response, s.responseTime.Sub(s.startTime))
+	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
 	for _, result := range response.Results {
 		s.completeAppend(result.RequestId, convertStreamResult(result))
 	}
@@ -189,7 +210,7 @@ func (s *appendStream) failAppends(cause error) {
 
 // sendAppend has the errors of Call.sendAttempt, and errNotStreamed. ctx must have a deadline.
 func (s *appendStream) sendAppend(
-	ctx context.Context, log ids.LogID, request *weirv1.AppendRequest,
+	ctx context.Context, log ids.LogID, request *weirv1.AppendRequest, isOpenLoop bool,
 ) (*weirv1.AppendResponse, error) {
 	deadline, _ := ctx.Deadline()
 	if request.SizeVT() > maxStreamedAppendBytes {
@@ -198,7 +219,7 @@ func (s *appendStream) sendAppend(
 	message := &weirv1.StreamAppend{
 		LogId: uint64(log), Records: request.Records, IdempotencyKey: request.IdempotencyKey,
 		ExpectedOffset: request.ExpectedOffset, Producer: request.Producer,
-		RecoveryGeneration: request.RecoveryGeneration,
+		RecoveryGeneration: request.RecoveryGeneration, IsOpenLoop: isOpenLoop,
 	}
 	waiter := s.queueAppend(message, deadline)
 	if waiter == nil {
@@ -225,12 +246,12 @@ func (s *appendStream) queueAppend(message *weirv1.StreamAppend, deadline time.T
 	// One reading serves both fields, or a pause between two would extend the deadline.
 	now := time.Now()
 	timeoutMs := deadline.Sub(now).Milliseconds()
-	if s.results == nil || s.leaderTimeMs == 0 || timeoutMs <= 0 {
+	message.SendTimeMs = s.clock.ConvertTime(now.Sub(s.startTime))
+	if s.results == nil || message.SendTimeMs == 0 || timeoutMs <= 0 {
 		return nil
 	}
 	s.lastRequestID++
 	message.RequestId = s.lastRequestID
-	message.SendTimeMs = s.leaderTimeMs + uint64(now.Sub(s.responseTime).Milliseconds())
 	message.TimeoutMs = uint32(min(timeoutMs, math.MaxUint32))
 	s.results[message.RequestId] = waiter
 	s.unsent = append(s.unsent, message)

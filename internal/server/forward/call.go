@@ -76,6 +76,8 @@ type Call[Response any] struct {
 	CallLocal func(context.Context, ids.LogID) (Response, error)
 	// CallRemote sends the call to another node.
 	CallRemote func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
+	// IsOpenLoop lets an append wait for the batch period of its leader.
+	IsOpenLoop bool
 
 	// isWrite forbids another attempt after one whose outcome is unknown, unless makeIdempotent returned true.
 	isWrite bool
@@ -189,7 +191,7 @@ func (c Call[Response]) runAttempt(
 	if stream == nil || errors.Is(err, errNotStreamed) {
 		response, err = c.sendAttempt(ctx, f, leader, connection)
 	}
-	if err == nil {
+	if err == nil && log.ReplicaOn(self) == 0 {
 		f.leaders.store(log.ID, leader)
 	}
 	return response, isIdempotent, err

@@ -27,7 +27,7 @@ func Append(
 	}
 	if call.keyedSendTime.IsZero() {
 		call.sendOnStream = func(ctx context.Context, stream *appendStream, log ids.LogID) (*weirv1.AppendResponse, error) {
-			return stream.sendAppend(ctx, log, request)
+			return stream.sendAppend(ctx, log, request, call.IsOpenLoop)
 		}
 	}
 	call.makeIdempotent = func(log ids.LogID) bool {
