@@ -85,6 +85,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&settings.TailReaders, "tail-readers", 0,
 		"number of logs, from the busiest, that get a tailing reader")
 	flags.IntVar(&settings.ReadRate, "read-rate", 0, "linearizable reads per second")
+	flags.BoolVar(&settings.LooksUpKeys, "lookup-keys", false, "with --keys: the reads of --read-rate are key lookups")
 	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false,
 		"also report the logs that each node led when the load began")
 	flags.StringSliceVar(&settings.GroupByNodes, "group-by-nodes", nil,

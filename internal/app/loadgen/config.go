@@ -94,6 +94,8 @@ type Config struct {
 	TailReaders int
 	// ReadRate is the number of linearizable reads per second, spread over the logs like the appends.
 	ReadRate int
+	// LooksUpKeys makes those reads lookups of the newest record with one of the Keys.
+	LooksUpKeys bool
 
 	// GroupByLeader reports separately the logs that each node led when the load began.
 	GroupByLeader bool
@@ -205,6 +207,8 @@ func (c *Config) validate() error {
 			c.MaxRecordBytes, c.RecordBytes, weirv1.MaxMessageBytes/2)
 	case !(c.Zipf >= 0) || math.IsInf(c.Zipf, 0):
 		return fmt.Errorf("zipf=%v is not a finite number of at least 0", c.Zipf)
+	case c.LooksUpKeys && (c.Keys == 0 || c.ReadRate == 0):
+		return fmt.Errorf("lookups of keys need keys=%d and read rate=%d above 0", c.Keys, c.ReadRate)
 	case c.Keys < 0:
 		return fmt.Errorf("keys=%d is negative", c.Keys)
 	case c.TailReaders < 0 || c.TailReaders > c.Logs:

@@ -18,7 +18,18 @@ const (
 	drainPollInterval  = 5 * time.Millisecond
 )
 
-// generateReads reads, open loop, the newest acknowledged record of a log, and checks that it is there.
+// readRecord looks up a key, or reads the newest acknowledged record of log and checks that it is there.
+func (r *run) readRecord(ctx context.Context, log *logState, number uint64) (isStale bool, err error) {
+	if r.config.LooksUpKeys {
+		_, err := r.client.LookupKey(ctx, log.name, r.workload.appendKey(nil, number), 1)
+		return false, err
+	}
+	acknowledgedEnd := log.acknowledgedEnd.Load()
+	page, err := r.client.Read(ctx, log.name, client.AtOffset(max(acknowledgedEnd, log.startOffset+1)-1), 1)
+	return err == nil && acknowledgedEnd > 0 && (len(page.Records) == 0 || page.EndOffset < acknowledgedEnd), err
+}
+
+// generateReads calls readRecord, open loop.
 func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCount int64) {
 	var outcomes accumulator
 	var stale atomic.Int64
@@ -35,12 +46,10 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 		started := reads.TryGo(func() error {
 			readContext, cancel := context.WithDeadline(ctx, dueTime.Add(deadline))
 			defer cancel()
-			acknowledgedEnd := log.acknowledgedEnd.Load()
-			page, err := r.client.Read(readContext, log.name,
-				client.AtOffset(max(acknowledgedEnd, log.startOffset+1)-1), 1)
+			isStale, err := r.readRecord(readContext, log, number)
 			latency := time.Since(dueTime)
 			outcomes.record(classifyOutcome(err, latency, deadline), latency)
-			if err == nil && acknowledgedEnd > 0 && (len(page.Records) == 0 || page.EndOffset < acknowledgedEnd) {
+			if isStale {
 				stale.Add(1)
 			}
 			return nil
