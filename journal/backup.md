@@ -4,7 +4,7 @@ One `DELETE` destroyed a log, the only backup was a copy of stopped nodes, and a
 10,000 are active at 100 MB/s together: at most 10 s of records lost, under $500 a month of requests, and a store that is never on the path of an append.
 [object-store.md](object-store.md) has the store and the envelope, and [storage-format.md](../docs/storage-format.md#backup) the names.
 
-**Built:** uploads, collection, verification, and a restore by copy. **Designed only:** everything under [What remains](#what-remains).
+**Built:** uploads, collection, verification, undelete and a restore in place. **Designed only:** everything under [What remains](#what-remains).
 
 ## Objects hold ranges of the stream
 
@@ -52,7 +52,7 @@ A segment object whose upload was not recorded overlaps the next one. It stays u
 ## Restore
 
 One node plans: it reads the catalog, the directories of all tail objects, and one listing and checkpoint for each log. It commits each log with a `catalog.Origin`, which names a checkpoint, an end and the hash of the result.
-Each first voter builds that state by itself, imports the frames and installs both like a snapshot.
+Each first voter builds that state by itself, and installs it like a snapshot. At first it also imported all frames; see [restore-in-place.md](restore-in-place.md).
 
 | Option that lost | Why |
 |---|---|
@@ -148,7 +148,7 @@ The envelope was read and its objects were damaged; neither showed a fault.
 
 Ordering histories by time alone would have let a slow clock select a replaced one. A replaced history of the same or a higher generation is now never superseded, so its objects, and the tail objects that it shares, stay until a higher generation or the log's deletion.
 
-Three finds are in [known-issues.md](../docs/known-issues.md): `lost-object`, `damaged-object` and `rolled-back-client`. A collector that checked for gaps between segment objects would only delay the first, since nothing uploads
+Three finds were fixed only later: `lost-object`, `damaged-object` and `rolled-back-client`. A collector that checked for gaps between segment objects would only delay the first, since nothing uploads
 a range again. That needs the counter of step 6 below. Reading all frames in the plan would fix the second, but one node would then read the whole backup.
 
 A review found that a log which its leader could not read, because of damage or a missing range, ended a worker's round of segment uploads. Two such logs thus delayed or
@@ -165,8 +165,7 @@ In this order:
 1. **Key objects** are [built](key-objects.md).
 2. **The store as a `fetcher.Source`.** `bucket.Stream.ReadFrames` is `FetchFrames`. A byte is found by listing its group of 16 GiB, and an offset or a time by a binary search over groups. A lookup by key
    needs each segment's index: upload the `.idx` file as `indexes/LOG/...` when a segment is sealed, and keep only its filter's location in the manifest's 24 reserved bytes. Open the next objects ahead; one at a time gives 140 MB/s.
-3. **Restore in place.** Voters install the origin as a tail, whose history is one missing range with the origin as its source. H1 must count that range as in the object store, and a leader that lacks history must not hand over for it.
-   The plan then reads only the first page of each listing. The uploader copies the source's objects before it reports a backup, since the source's collector may delete them. Today each voter also reads a log's tail ranges one at a time, up to 2,160 of them.
+3. **Restore in place** is built; see [restore-in-place.md](restore-in-place.md).
 4. **Eviction (H4).** A replica replaces a sealed segment by a missing range once it ends below the committed segment mark, `CheckIdentity` passes, and the replica has read that range from the objects to the same hash.
    It evicts the oldest first, down to `--local-history-bytes`, and never in an internal log. The first offset does not move (H5), so `Policy.FirstStoredOffset` must stay the log's and not the first local one. The fetcher must not fill such ranges, and H1 and H3 must not wait for them.
    A new history can then no longer upload everything again: its marks start at the last common segment object, and its first object names the former history, which the collector must keep.

@@ -54,6 +54,8 @@ type capture struct {
 	mark        sequencer.UploadMark
 	committed   sequencer.Uploads
 	firstOffset uint64
+	// formerByte is the end of the objects of another history that the log depends on, or 0.
+	formerByte uint64
 	// unapplied has the last frames, if the replica's store lacks them.
 	unapplied store.Chunk
 }
@@ -75,7 +77,7 @@ func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error)
 	c := &capture{
 		log: log, history: bucket.History{Generation: raft.GetTermGeneration(state.Term), Nonce: state.Sequencer.HistoryNonce()},
 		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
-		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(),
+		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), formerByte: state.Sequencer.FormerUploads().EndByte,
 	}
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
 	return c, nil

@@ -34,6 +34,8 @@ func (s *Service) IsDisabled() bool { return s.stores.IsDisabled }
 
 // waitForBucket waits until the node's check of its store has passed, which takes a moment after a start.
 func (s *Service) waitForBucket(ctx context.Context) (*bucket.Bucket, error) {
+	ctx, cancel := context.WithTimeout(ctx, deletionObjectTimeout)
+	defer cancel()
 	for s.stores.URL != "" {
 		if target := s.bucket.Load(); target != nil {
 			return target, nil
@@ -43,6 +45,12 @@ func (s *Service) waitForBucket(ctx context.Context) (*bucket.Bucket, error) {
 	}
 	return nil, fmt.Errorf("node %s has no usable object store: %s", s.member.Name(),
 		cmp.Or(s.failures.describeFirst(jobCheck, jobCheck), "it runs without one, or the store does not answer"))
+}
+
+// WaitForStore returns nil once the node uploads. It waits for a few seconds at most.
+func (s *Service) WaitForStore(ctx context.Context) error {
+	_, err := s.waitForBucket(ctx)
+	return err
 }
 
 // PutDeletions uploads a deletion object for each of logs, which are entries of state.
@@ -65,13 +73,11 @@ func (s *Service) PutDeletions(ctx context.Context, state *catalog.State, logs [
 
 // PlanUndelete reads the state of the last deleted log called name. logID, unless it is 0, selects an earlier one.
 func (s *Service) PlanUndelete(ctx context.Context, state *catalog.State, name string, logID ids.LogID) (*restore.Plan, error) {
-	waitContext, cancel := context.WithTimeout(ctx, deletionObjectTimeout)
-	defer cancel()
-	target, err := s.waitForBucket(waitContext)
+	target, err := s.waitForBucket(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return restore.PlanUndelete(ctx, target, state, restore.Request{StoreURL: s.stores.URL, Log: name}, logID)
+	return restore.PlanUndelete(ctx, target, state, restore.Request{StoreURL: s.stores.URL, Log: name, OpenBucket: s.openOriginBucket}, logID)
 }
 
 // finishClosingLogs marks each closing log that the node leads as deleted, once its segment objects are complete.
@@ -176,6 +182,6 @@ func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids
 	c.unapplied = unapplied
 	copier := s.newFrameCopier(local)
 	copier.objectBytes /= closingConcurrency
-	isUploaded, readErr, storeErr := s.putSegments(ctx, target, copier, c)
+	isUploaded, readErr, storeErr := s.putSegments(ctx, target, copier, c, func() bool { return false })
 	return isUploaded, cmp.Or(readErr, storeErr)
 }

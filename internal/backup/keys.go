@@ -106,6 +106,13 @@ func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids
 		Window: state.Sequencer.Settings().KeyWindow,
 	}
 	return files.Restore(ctx, required, func(offsets keyindex.Range, write keyindex.KeyWriter) error {
-		return state.ReadKeys(ctx, offsets, write)
+		return state.ReadKeys(ctx, offsets, func(part keyindex.Range, keys keyindex.KeySequence) error {
+			return write(part, func(yield func(sequencer.Key, error) bool) {
+				keys(func(key sequencer.Key, err error) bool {
+					s.restoredBytes.Add(sequencer.EncodedKeyBytes)
+					return yield(key, err)
+				})
+			})
+		})
 	})
 }

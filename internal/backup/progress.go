@@ -19,8 +19,8 @@ type logProgress struct {
 	history bucket.History
 	// uploads has the committed marks, and those of this node's acknowledged uploads.
 	uploads sequencer.Uploads
-	// endByte is that of the last capture.
-	endByte uint64
+	// endByte and formerByte are those of the last capture.
+	endByte, formerByte uint64
 	// retention is ledLog.retention in the last round of tail objects.
 	retention sequencer.Retention
 	// requestedOffset is the highest of Service.RequestSegment.
@@ -34,8 +34,15 @@ type logProgress struct {
 	readErr error
 }
 
-// hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log.
-func (p *logProgress) hasBacklog() bool { return p.endByte > p.uploads.GetEnd().Byte+segmentBytes }
+// isCopying reports whether the log's segment objects have yet to reach the end of those of a former history, or of its origin.
+func (p *logProgress) isCopying() bool { return p.uploads.Segment.Byte < p.formerByte }
+
+// hasBacklog reports whether so much is not uploaded that it goes straight into segment objects, and delays no other log. The new
+// records of a restored log do not wait for the copy of its history.
+func (p *logProgress) hasBacklog() bool {
+	uploadedByte := p.uploads.GetEnd().Byte
+	return p.endByte > uploadedByte+segmentBytes && (!p.isCopying() || uploadedByte < p.formerByte)
+}
 
 func (p *logProgress) needsSegment(now time.Time, limitBytes uint64) bool {
 	if p.isUploadingSegment || now.Before(p.segmentTime) {
@@ -46,7 +53,7 @@ func (p *logProgress) needsSegment(now time.Time, limitBytes uint64) bool {
 	maxAge := min(cmp.Or(p.retention.MaxAge, 2*bucket.SegmentAge)/2, bucket.SegmentAge)
 	// A step of the wall clock can only move the upload.
 	isOld := now.Sub(time.Unix(0, p.uploads.TailStartTime)).Abs() >= maxAge
-	return p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld) ||
+	return p.isCopying() || p.endByte > p.uploads.Segment.Byte+limitBytes || (p.uploads.HasUncoveredTail() && isOld) ||
 		p.requestedOffset > p.uploads.Segment.Offset
 }
 
@@ -91,7 +98,7 @@ func (t *progressTable) addCapture(c *capture) logProgress {
 		t.logs[c.log] = progress
 	}
 	progress.uploads = progress.uploads.Merge(c.committed, c.time.UnixNano())
-	progress.endByte = max(progress.endByte, c.mark.Byte)
+	progress.endByte, progress.formerByte = max(progress.endByte, c.mark.Byte), c.formerByte
 	return *progress
 }
 
@@ -130,6 +137,18 @@ func (t *progressTable) startSegment(now time.Time) (selected ids.LogID) {
 		best.isUploadingSegment = true
 	}
 	return selected
+}
+
+// hasDueSegment reports whether startSegment would return a log.
+func (t *progressTable) hasDueSegment(now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, progress := range t.logs {
+		if progress.needsSegment(now, t.segmentLimitBytes) {
+			return true
+		}
+	}
+	return false
 }
 
 // finishSegment keeps a log whose uploads fail from excluding the others.

@@ -3,7 +3,6 @@ package backup
 // This file supplies the frames that are damaged on every replica. Without them, no segment object and so no retention could pass them.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -74,14 +73,16 @@ func (s *Service) loadTailRanges(ctx context.Context, target *bucket.Bucket) err
 	if len(logs) == 0 || local == nil {
 		return nil
 	}
-	index, err := target.LoadIndex(ctx, func(log ids.LogID) bool { return slices.Contains(logs, log) })
+	index, err := target.LoadIndex(ctx, func(log ids.LogID) bool { return slices.Contains(logs, log) }, false)
 	if err != nil {
 		return err
 	}
 	for _, log := range logs {
 		c, _ := captureLog(local, log) // A replica without a state has no range.
-		ranges := slices.DeleteFunc(index.ListTailRanges(log), func(r bucket.Range) bool { return c == nil || r.History != c.history })
-		slices.SortFunc(ranges, func(a, b bucket.Range) int { return cmp.Compare(a.End.Byte, b.End.Byte) })
+		var ranges []bucket.Range
+		if c != nil {
+			ranges = index.ListTails(log, c.history)
+		}
 		s.tiering.damagedLogs.setRanges(log, ranges)
 	}
 	return nil

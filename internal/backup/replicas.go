@@ -11,13 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/restore"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -43,16 +41,7 @@ func (s *Service) restoreReplicas(ctx context.Context) {
 			finishedState, finishedNode = state, local
 		}
 		s.restoringCount.Store(int64(len(empty)))
-		var errs []error
-		for len(empty) > 0 {
-			first := empty[0].Origin
-			hasOtherSource := func(log *catalog.Log) bool {
-				return log.Origin.StoreURL != first.StoreURL || log.Origin.ClusterID != first.ClusterID
-			}
-			errs = append(errs, s.restoreFromSource(ctx, local, slices.DeleteFunc(slices.Clone(empty), hasOtherSource)))
-			empty = slices.DeleteFunc(empty, func(log *catalog.Log) bool { return !hasOtherSource(log) })
-		}
-		err := errors.Join(errs...)
+		err := s.restoreLogs(ctx, local, empty)
 		s.failures.recordResult(ctx, jobRestore, err)
 		if err != nil {
 			delay = tailInterval
@@ -84,28 +73,15 @@ func (s *Service) listEmptyReplicas(local *node.Node, state *catalog.State) (emp
 	return empty, finishedCount == len(restored)
 }
 
-// restoreFromSource restores logs, whose origins are in one backup. A log that fails does not stop the others.
-func (s *Service) restoreFromSource(ctx context.Context, local *node.Node, logs []*catalog.Log) error {
-	objects, err := s.stores.openStore(ctx, logs[0].Origin.StoreURL, objectstore.ReadOnly)
-	if err != nil {
-		return err
-	}
-	defer objects.Close()
-	source := bucket.New(objects, s.stores.getEnvelopeOptions(), logs[0].Origin.ClusterID)
-	selected := map[ids.LogID]bool{}
-	for _, log := range logs {
-		selected[log.Origin.LogID] = true
-	}
-	index, err := source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] })
-	if err != nil {
-		return err
-	}
+// restoreLogs restores the local replicas of logs. One that fails does not stop the others.
+func (s *Service) restoreLogs(ctx context.Context, local *node.Node, logs []*catalog.Log) error {
+	sources := restore.NewSources(s.openOriginBucket, listOrigins(logs))
 	var group errgroup.Group
 	group.SetLimit(restoreConcurrency)
 	readers := semaphore.NewWeighted(int64(s.computeReaderCount()))
 	for _, log := range logs {
 		group.Go(func() error {
-			if err := s.restoreReplica(ctx, local, source, index, readers, log); err != nil && local.Leader(log.ID) == 0 {
+			if err := s.restoreReplica(ctx, local, sources, readers, log); err != nil && local.Leader(log.ID) == 0 {
 				return fmt.Errorf("log %q: %w", log.Name, err)
 			}
 			s.restoringCount.Add(-1)
@@ -116,12 +92,12 @@ func (s *Service) restoreFromSource(ctx context.Context, local *node.Node, logs 
 }
 
 func (s *Service) restoreReplica(
-	ctx context.Context, local *node.Node, source *bucket.Bucket, index *bucket.Index, readers *semaphore.Weighted, log *catalog.Log,
+	ctx context.Context, local *node.Node, sources *restore.Sources, readers *semaphore.Weighted, log *catalog.Log,
 ) error {
 	if local.Leader(log.ID) != 0 {
 		return errHasLeader
 	}
-	state, err := restore.BuildState(ctx, source, index, log.Origin)
+	state, err := restore.BuildState(ctx, sources, log.Origin)
 	if err != nil {
 		return err
 	}
@@ -136,14 +112,25 @@ func (s *Service) restoreReplica(
 	if err != nil {
 		return err
 	}
-	return local.InstallRestored(ctx, log.ID, state.CreateCheckpoint())
+	if state.FrameLoss != nil {
+		s.logger.Error("restoring a log with unreadable records, and without their idempotency keys", "log", log.Name, "error", state.FrameLoss)
+	}
+	err = local.InstallRestored(ctx, log.ID, state.CreateCheckpoint())
+	if err == nil && log.Origin.IsInPlace {
+		s.origins.setSources(log.ID, sources)
+	}
+	return err
 }
 
-// importFrames continues after the frames that an interrupted restore has stored.
+// importFrames positions the store, and copies the records of a log that is not restored in place. It continues an interrupted copy.
 func (s *Service) importFrames(ctx context.Context, local *node.Node, log *catalog.Log, state *restore.State) error {
+	start := state.Extent.End
 	from, err := local.FindImportPosition(log.ID)
-	if err == nil && from.Byte < state.Start.Byte {
-		from = state.Start
+	if err == nil && !log.Origin.IsInPlace {
+		start, err = state.FindRetainedStart(ctx)
+	}
+	if err == nil && from.Byte < start.Byte {
+		from = start
 		err = local.ImportFrames(ctx, log.ID, store.Chunk{Start: from, End: from})
 	}
 	if err == nil && from.Byte < state.Extent.End.Byte {

@@ -10,8 +10,12 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// segmentWorkerCount lets other logs pass one that uploads a long history.
-const segmentWorkerCount = 2
+const (
+	// segmentWorkerCount lets other logs pass one that uploads a long history.
+	segmentWorkerCount = 2
+	// segmentTurn is the time after which such a log leaves its worker to another.
+	segmentTurn = 30 * time.Second
+)
 
 // requestSegments does not block.
 func (s *Service) requestSegments() {
@@ -61,12 +65,16 @@ func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log 
 	if c == nil {
 		return err, nil
 	}
-	_, readErr, storeErr = s.putSegments(ctx, target, s.newFrameCopier(local), c)
+	_, readErr, storeErr = s.putSegments(ctx, target, s.newFrameCopier(local), c, func() bool {
+		return time.Since(c.time) > segmentTurn && s.progress.hasDueSegment(time.Now())
+	})
 	return readErr, storeErr
 }
 
-// putSegments ends early if the node loses the leadership of the log.
-func (s *Service) putSegments(ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture) (isComplete bool, readErr, storeErr error) {
+// putSegments ends early if the node loses the leadership of the log, or if mustYield is true after an object.
+func (s *Service) putSegments(
+	ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture, mustYield func() bool,
+) (isComplete bool, readErr, storeErr error) {
 	mark := s.progress.addCapture(c).uploads.Segment
 	for c.mark.IsAfter(mark) && copier.local.Leader(c.log) == s.member.NodeID() {
 		mark, readErr = copier.copyRange(ctx, c, getPosition(mark))
@@ -77,6 +85,9 @@ func (s *Service) putSegments(ctx context.Context, target *bucket.Bucket, copier
 			return false, nil, err
 		}
 		s.recordUpload(copier.local, c, sequencer.Uploads{Segment: mark})
+		if mustYield() {
+			break
+		}
 	}
 	return !c.mark.IsAfter(mark), nil, nil
 }

@@ -49,6 +49,7 @@ type Service struct {
 	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
 
+	origins        originTable
 	restoringCount atomic.Int64
 	restoredBytes  atomic.Uint64
 }
@@ -58,7 +59,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 	return &Service{
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
-		failures: failureTable{logger: logger},
+		failures: failureTable{logger: logger}, origins: newOriginTable(),
 	}
 }
 
@@ -84,6 +85,7 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	jobs.Wait()
+	s.origins.closeStores()
 	if store := s.store.Load(); store != nil {
 		(*store).Close()
 	}
@@ -256,6 +258,7 @@ func (s *Service) PlanRestore(ctx context.Context, request restore.Request, read
 		return nil, err
 	}
 	defer store.Close()
+	request.OpenBucket = s.openOriginBucket
 	if readsFrames {
 		request.ReadConcurrency = s.computeReaderCount()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +84,13 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	}
 	local := s.member.Node()
 	status.EvictionError = s.describeEvictionFailure(local)
+	if local != nil {
+		for _, log := range listDependentLogs(local, s.member.Catalog(), slices.Collect(local.IterateLogs)) {
+			if local.Leader(log.ID) == s.member.NodeID() {
+				status.DependentLogCount++
+			}
+		}
+	}
 	// A rolling upgrade waits for a healthy status, and the backup waits for the upgrade.
 	if local == nil || s.member.ClusterVersion() < ids.ClusterVersion4 || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
 		return status
@@ -113,8 +121,11 @@ type statusSample struct {
 
 func (s *Service) sampleStatus(ctx context.Context) {
 	for timer.Wait(ctx, statusInterval) {
+		if local := s.member.Node(); local != nil {
+			s.releaseSources(local)
+		}
 		sample := statusSample{status: s.GetStatus(), time: time.Now()}
-		if sample.status.ObjectStore+sample.status.Error+sample.status.RestoreError == "" {
+		if sample.status.ObjectStore+sample.status.Error+sample.status.RestoreError == "" && sample.status.DependentLogCount == 0 {
 			sample.status = nil
 		}
 		s.sample.Store(&sample)

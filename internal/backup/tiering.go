@@ -64,24 +64,54 @@ func (t *Tiering) listLocations(ctx context.Context, log ids.LogID) ([]objectsou
 	if s == nil || s.member.Node() == nil {
 		return nil, errNoObjectStore
 	}
-	return s.listOwnLocations(ctx, s.member.Node(), log)
+	local, entry := s.member.Node(), s.member.Catalog().Log(log)
+	histories, firstOffset, err := listUploadedHistories(ctx, local, log)
+	if err != nil {
+		return nil, err
+	}
+	locations, err := s.locateOwnHistories(ctx, log, histories, firstOffset)
+	if !slices.ContainsFunc(histories, func(history sequencer.UploadedHistory) bool { return isOrigin(entry, history) }) {
+		return locations, err
+	}
+	// The origin has every record that the replica lacks, so it needs no object store of its own.
+	origins, err := s.listOriginLocations(ctx, local, entry, firstOffset)
+	locations = append(locations, origins...)
+	slices.SortStableFunc(locations, func(a, b objectsource.Location) int { return cmp.Compare(a.EndByte, b.EndByte) })
+	return locations, err
 }
 
 // listOwnLocations returns those in the cluster's own backup. Only they permit an eviction, because no other cluster deletes them.
-func (s *Service) listOwnLocations(ctx context.Context, local *node.Node, log ids.LogID) (locations []objectsource.Location, err error) {
+func (s *Service) listOwnLocations(ctx context.Context, local *node.Node, log ids.LogID) ([]objectsource.Location, error) {
+	histories, firstOffset, err := listUploadedHistories(ctx, local, log)
+	if err != nil {
+		return nil, err
+	}
+	return s.locateOwnHistories(ctx, log, histories, firstOffset)
+}
+
+func listUploadedHistories(ctx context.Context, local *node.Node, log ids.LogID) ([]sequencer.UploadedHistory, uint64, error) {
+	var histories []sequencer.UploadedHistory
+	var firstOffset uint64
+	err := local.InspectReplica(ctx, log, false, func(r *replica.Replica) {
+		histories, firstOffset = r.ListUploadedHistories(), r.Position().FirstOffset
+	})
+	if err != nil {
+		return nil, 0, fmt.Errorf("find the uploads of log_id=%d: %v", log, err) //nolint:errorlint // Its code is not that of the caller's read.
+	}
+	return histories, firstOffset, nil
+}
+
+func (s *Service) locateOwnHistories(
+	ctx context.Context, log ids.LogID, histories []sequencer.UploadedHistory, firstOffset uint64,
+) (locations []objectsource.Location, err error) {
 	target, err := s.getReadableBucket(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var histories []sequencer.UploadedHistory
-	var firstOffset uint64
-	err = local.InspectReplica(ctx, log, false, func(r *replica.Replica) {
-		histories, firstOffset = r.ListUploadedHistories(), r.Position().FirstOffset
-	})
-	if err != nil {
-		return nil, fmt.Errorf("find the uploads of log_id=%d: %v", log, err) //nolint:errorlint // Its code is not that of the caller's read.
-	}
 	for _, history := range histories {
+		if isOrigin(s.member.Catalog().Log(log), history) {
+			continue
+		}
 		locations = append(locations, objectsource.Location{
 			Bucket: target, Log: log, History: bucket.History{Generation: history.Generation, Nonce: history.Nonce},
 			EndByte: history.EndByte, EndOffset: history.EndOffset, FirstOffset: firstOffset,
@@ -139,8 +169,12 @@ func (s *Service) describeEvictionFailure(local *node.Node) string {
 	if cause == "" || local == nil {
 		return s.failures.describeFirst(jobAudit, jobEviction)
 	}
+	isDependent := map[ids.LogID]bool{}
+	for _, log := range listDependentLogs(local, s.member.Catalog(), slices.Collect(local.IterateLogs)) {
+		isDependent[log.ID] = true
+	}
 	for log := range local.IterateLogs {
-		if history, err := local.GetLocalHistory(log); err == nil && history.HasEvictedRecords() {
+		if history, err := local.GetLocalHistory(log); err == nil && history.HasEvictedRecords() && !isDependent[log] {
 			return "may be unable to read the records that only the object store has: " + cause
 		}
 	}

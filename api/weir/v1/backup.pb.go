@@ -77,8 +77,10 @@ type GetBackupStatusResponse struct {
 	// The logs whose uploads no node has reported, because they have no leader or it did not answer.
 	UnreportedLogCount uint32              `protobuf:"varint,4,opt,name=unreported_log_count,json=unreportedLogCount,proto3" json:"unreported_log_count,omitempty"`
 	Nodes              []*NodeBackupStatus `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The restored logs that still read their history from their source. The cluster's own objects cannot restore them.
+	DependentLogCount uint32 `protobuf:"varint,20,opt,name=dependent_log_count,json=dependentLogCount,proto3" json:"dependent_log_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetBackupStatusResponse) Reset() {
@@ -146,6 +148,13 @@ func (x *GetBackupStatusResponse) GetNodes() []*NodeBackupStatus {
 	return nil
 }
 
+func (x *GetBackupStatusResponse) GetDependentLogCount() uint32 {
+	if x != nil {
+		return x.DependentLogCount
+	}
+	return 0
+}
+
 // NodeBackupStatus describes the uploads of the logs that one node leads.
 type NodeBackupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -160,10 +169,12 @@ type NodeBackupStatus struct {
 	// The replicas that the node has yet to restore, and the last failure among them.
 	RestoringReplicaCount uint32 `protobuf:"varint,7,opt,name=restoring_replica_count,json=restoringReplicaCount,proto3" json:"restoring_replica_count,omitempty"`
 	RestoreError          string `protobuf:"bytes,8,opt,name=restore_error,json=restoreError,proto3" json:"restore_error,omitempty"`
-	// The stream bytes that the node has restored since its start.
+	// The bytes of frames and keys that the node has stored for restores since its start.
 	RestoredBytes uint64 `protobuf:"varint,9,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Why the last search for objects to delete has failed, on the catalog's leader. It costs only space.
 	CollectionError string `protobuf:"bytes,10,opt,name=collection_error,json=collectionError,proto3" json:"collection_error,omitempty"`
+	// The led logs that still read their history from the source of their restore.
+	DependentLogCount uint32 `protobuf:"varint,20,opt,name=dependent_log_count,json=dependentLogCount,proto3" json:"dependent_log_count,omitempty"`
 	// Why the node cannot replace a lost object, evict uploaded records, or reach the only copy of those that it has evicted.
 	EvictionError string `protobuf:"bytes,90,opt,name=eviction_error,json=evictionError,proto3" json:"eviction_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -270,6 +281,13 @@ func (x *NodeBackupStatus) GetCollectionError() string {
 	return ""
 }
 
+func (x *NodeBackupStatus) GetDependentLogCount() uint32 {
+	if x != nil {
+		return x.DependentLogCount
+	}
+	return 0
+}
+
 func (x *NodeBackupStatus) GetEvictionError() string {
 	if x != nil {
 		return x.EvictionError
@@ -316,7 +334,7 @@ func (*VerifyBackupRequest) Descriptor() ([]byte, []int) {
 type VerifyBackupResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CheckedCount uint32                 `protobuf:"varint,1,opt,name=checked_count,json=checkedCount,proto3" json:"checked_count,omitempty"`
-	// The size of the frames that were read and verified.
+	// The size of the records that were read and verified.
 	CheckedBytes uint64 `protobuf:"varint,2,opt,name=checked_bytes,json=checkedBytes,proto3" json:"checked_bytes,omitempty"`
 	// The first 1,000 logs that the objects cannot restore up to their uploaded_offset.
 	Failures      []*BackupLog `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
@@ -562,7 +580,7 @@ type RestoreResponse struct {
 	Logs         []*BackupLog `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
 	LogCount     uint32       `protobuf:"varint,4,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	FailureCount uint32       `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	// The size of the frames of all logs, which each of their replicas copies.
+	// The size of the retained records of all logs.
 	SizeBytes  uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	TokenCount uint32 `protobuf:"varint,7,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
 	// The first 1,000 damaged objects, logs that end early because of one, and tokens or internal logs that the cluster has.
@@ -803,13 +821,14 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x14weir/v1/backup.proto\x12\aweir.v1\".\n" +
 	"\x16GetBackupStatusRequest\x12\x14\n" +
-	"\x05local\x18\x01 \x01(\bR\x05local\"\xf8\x01\n" +
+	"\x05local\x18\x01 \x01(\bR\x05local\"\xa8\x02\n" +
 	"\x17GetBackupStatusResponse\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x124\n" +
 	"\x16oldest_pending_seconds\x18\x02 \x01(\x01R\x14oldestPendingSeconds\x12*\n" +
 	"\x11pending_log_count\x18\x03 \x01(\rR\x0fpendingLogCount\x120\n" +
 	"\x14unreported_log_count\x18\x04 \x01(\rR\x12unreportedLogCount\x12/\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x19.weir.v1.NodeBackupStatusR\x05nodes\"\xbb\x03\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x19.weir.v1.NodeBackupStatusR\x05nodes\x12.\n" +
+	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\"\xeb\x03\n" +
 	"\x10NodeBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fobject_store\x18\x02 \x01(\tR\vobjectStore\x124\n" +
@@ -821,7 +840,8 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\rrestore_error\x18\b \x01(\tR\frestoreError\x12%\n" +
 	"\x0erestored_bytes\x18\t \x01(\x04R\rrestoredBytes\x12)\n" +
 	"\x10collection_error\x18\n" +
-	" \x01(\tR\x0fcollectionError\x12%\n" +
+	" \x01(\tR\x0fcollectionError\x12.\n" +
+	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\x12%\n" +
 	"\x0eeviction_error\x18Z \x01(\tR\revictionError\"\x15\n" +
 	"\x13VerifyBackupRequest\"\xb5\x01\n" +
 	"\x14VerifyBackupResponse\x12#\n" +

@@ -94,6 +94,13 @@ func (m *GetBackupStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DependentLogCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DependentLogCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Nodes) > 0 {
 		for iNdEx := len(m.Nodes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Nodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -173,6 +180,13 @@ func (m *NodeBackupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.DependentLogCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DependentLogCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.CollectionError) > 0 {
 		i -= len(m.CollectionError)
@@ -738,6 +752,9 @@ func (m *GetBackupStatusResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DependentLogCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DependentLogCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -782,6 +799,9 @@ func (m *NodeBackupStatus) SizeVT() (n int) {
 	l = len(m.CollectionError)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DependentLogCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DependentLogCount))
 	}
 	l = len(m.EvictionError)
 	if l > 0 {
@@ -1200,6 +1220,25 @@ func (m *GetBackupStatusResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentLogCount", wireType)
+			}
+			m.DependentLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DependentLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1506,6 +1545,25 @@ func (m *NodeBackupStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.CollectionError = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentLogCount", wireType)
+			}
+			m.DependentLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DependentLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvictionError", wireType)
@@ -3044,6 +3102,25 @@ func (m *GetBackupStatusResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int)
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentLogCount", wireType)
+			}
+			m.DependentLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DependentLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3370,6 +3447,25 @@ func (m *NodeBackupStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.CollectionError = stringValue
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentLogCount", wireType)
+			}
+			m.DependentLogCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DependentLogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvictionError", wireType)

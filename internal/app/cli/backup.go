@@ -34,10 +34,15 @@ func addBackupStatus(text *textOutput, status *weirv1.GetBackupStatusResponse) {
 	switch {
 	case !status.Enabled:
 		text.addLine("The cluster has no backup. It gets one when its nodes run with --object-store.")
+	case status.PendingLogCount == 0 && status.DependentLogCount > 0:
+		text.addLine("The backup is incomplete.")
 	case status.PendingLogCount == 0:
 		text.addLine("All reported records are uploaded.")
 	default:
 		text.addLine("%d logs have records that are not uploaded; the oldest is %.1f s old.", status.PendingLogCount, status.OldestPendingSeconds)
+	}
+	if status.DependentLogCount > 0 {
+		text.addLine("%d restored logs still read their history from their source. Keep its objects.", status.DependentLogCount)
 	}
 	if status.UnreportedLogCount > 0 {
 		text.addLine("%d logs have no leader that has answered.", status.UnreportedLogCount)

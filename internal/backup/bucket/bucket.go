@@ -22,6 +22,8 @@ const (
 	maxOpenObjects = 1024
 	// Concurrency is the number of small requests that a caller should have in flight.
 	Concurrency = 32
+	// RestoreConcurrency replaces it while the appends wait for a restore.
+	RestoreConcurrency = 256
 	// SegmentAge is the longest time for which a leader leaves data only in tail objects. It trades requests against the tail
 	// objects that a restore must read; see journal/backup.md.
 	SegmentAge = 3 * time.Hour

@@ -1,10 +1,12 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,9 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 )
+
+// exactRangeCount is the number of newest ranges of each log that a summary keeps, in case a checkpoint is damaged.
+const exactRangeCount = 8
 
 // Index has the tail ranges of some logs.
 type Index struct {
@@ -22,16 +27,21 @@ type Index struct {
 	tails  map[ids.LogID][]Range
 }
 
-// LoadIndex reads the directories of all tail objects, and keeps the ranges of the logs for which isSelected is true.
-func (b *Bucket) LoadIndex(ctx context.Context, isSelected func(ids.LogID) bool) (*Index, error) {
+// CreateEmptyIndex returns an index without tail ranges.
+func (b *Bucket) CreateEmptyIndex() *Index { return &Index{bucket: b, tails: map[ids.LogID][]Range{}} }
+
+// LoadIndex reads the directories of all tail objects, and keeps the ranges of the logs for which isSelected is true. isSummary
+// bounds its memory for each log, but then only its checkpoints can be read, and no frames.
+func (b *Bucket) LoadIndex(ctx context.Context, isSelected func(ids.LogID) bool, isSummary bool) (*Index, error) {
 	tails, err := b.ListTails(ctx)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{bucket: b, tails: map[ids.LogID][]Range{}}
+	slices.SortStableFunc(tails, func(a, b Object) int { return a.StoreTime.Compare(b.StoreTime) })
+	index := b.CreateEmptyIndex()
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(Concurrency)
+	group.SetLimit(RestoreConcurrency)
 	for _, tail := range tails {
 		group.Go(func() error {
 			ranges, err := b.ReadDirectory(ctx, tail.Name)
@@ -39,34 +49,63 @@ func (b *Bucket) LoadIndex(ctx context.Context, isSelected func(ids.LogID) bool)
 			defer mutex.Unlock()
 			switch {
 			case errors.Is(err, objectstore.ErrNotFound):
-				// Segment objects have replaced it, and ListRanges runs later.
+				// Segment objects have replaced it, and OpenStreams runs later.
 			case IsDamage(err):
 				index.DamagedObjects = append(index.DamagedObjects, fmt.Sprintf("%s: %v", tail.Name, err))
 			case err != nil:
 				return err
 			}
 			for _, r := range ranges {
-				if isSelected(r.Log) {
-					index.tails[r.Log] = append(index.tails[r.Log], r)
+				if !isSelected(r.Log) {
+					continue
 				}
+				known := index.tails[r.Log]
+				if isSummary && len(known) == cap(known) && len(known) >= 4*exactRangeCount {
+					known = joinRanges(known)
+				}
+				index.tails[r.Log] = append(known, r)
 			}
 			return nil
 		})
 	}
-	return index, group.Wait()
+	err = group.Wait()
+	for _, ranges := range index.tails {
+		slices.SortFunc(ranges, compareRangeEnds)
+	}
+	return index, err
 }
 
-// ListRanges returns the ranges of a selected log in segment objects, followed by those in tail objects.
-func (i *Index) ListRanges(ctx context.Context, log ids.LogID) (ranges []Range, err error) {
-	err = i.bucket.VisitSegments(ctx, log, func(r Range) bool {
-		ranges = append(ranges, r)
-		return true
-	})
-	return append(ranges, i.tails[log]...), err
+func compareRangeEnds(a, b Range) int {
+	return cmp.Or(cmp.Compare(a.History.Generation, b.History.Generation), cmp.Compare(a.History.Nonce, b.History.Nonce),
+		cmp.Compare(a.End.Byte, b.End.Byte), cmp.Compare(a.CheckpointIndex, b.CheckpointIndex))
 }
 
-// ListTailRanges returns those of a selected log.
-func (i *Index) ListTailRanges(log ids.LogID) []Range { return slices.Clone(i.tails[log]) }
+// joinRanges replaces consecutive ranges of one log by the last of them, with the start of the first. The newest stay as they are.
+func joinRanges(ranges []Range) []Range {
+	slices.SortFunc(ranges, compareRangeEnds)
+	joined := ranges[:1]
+	for index, r := range ranges[1:] {
+		last := joined[len(joined)-1]
+		isOld := index < len(ranges)-exactRangeCount
+		if isOld && r.History == last.History && last.Start.Byte <= r.Start.Byte && r.Start.Byte <= last.End.Byte && r.CheckpointIndex != 0 {
+			r.ContentOffset -= r.Start.Byte - last.Start.Byte // It may wrap, and still locates the checkpoint.
+			r.Start, joined = last.Start, joined[:len(joined)-1]
+		}
+		joined = append(joined, r)
+	}
+	return joined
+}
+
+// Bucket returns the backup that i describes.
+func (i *Index) Bucket() *Bucket { return i.bucket }
+
+// ListTails returns the tail ranges of one history of a selected log in the order of their ends. The caller must not change them.
+func (i *Index) ListTails(log ids.LogID, history History) []Range {
+	ranges := i.tails[log]
+	first, _ := slices.BinarySearchFunc(ranges, Range{entry: entry{History: history}}, compareRangeEnds)
+	ranges = ranges[first:]
+	return ranges[:sort.Search(len(ranges), func(index int) bool { return ranges[index].History != history })]
+}
 
 var errVisitEnded = errors.New("the visitor has returned false")
 

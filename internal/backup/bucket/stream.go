@@ -23,19 +23,23 @@ const smallRangeCount = 16
 // ErrGap means that no object has a part of a stream.
 var ErrGap = errors.New("the backup has a gap")
 
-// Stream has the ranges of one history of a log.
+// Stream has the ranges of one history of a log. FindStart must not run concurrently with another method.
 type Stream struct {
 	History History
 	// Ranges is ordered by Start.Byte.
 	Ranges []Range
+	// Parent, unless it is nil, has the frames before ParentEndByte, from which the log was restored.
+	Parent        *Stream
+	ParentEndByte uint64
 
-	bucket *Bucket
+	bucket  *Bucket
+	listing segmentListing
 	// maxEndBytes has the highest End.Byte of the ranges up to each index.
 	maxEndBytes []uint64
 }
 
-// SplitHistories returns the streams of the ranges of one log, the latest history first.
-func (b *Bucket) SplitHistories(ranges []Range) (streams []*Stream) {
+// splitHistories returns the streams of the ranges of one log, the latest history first.
+func (b *Bucket) splitHistories(ranges []Range) (streams []*Stream) {
 	// Two recoveries of one generation do not know each other. The one that has uploaded last is the one in use.
 	slices.SortStableFunc(ranges, func(a, b Range) int {
 		return cmp.Or(cmp.Compare(b.History.Generation, a.History.Generation), cmp.Compare(b.CaptureTime, a.CaptureTime))
@@ -48,14 +52,19 @@ func (b *Bucket) SplitHistories(ranges []Range) (streams []*Stream) {
 		streams[index].Ranges = append(streams[index].Ranges, r)
 	}
 	for _, s := range streams {
-		slices.SortStableFunc(s.Ranges, func(a, b Range) int { return cmp.Compare(a.Start.Byte, b.Start.Byte) })
-		var maxEndByte uint64
-		for _, r := range s.Ranges {
-			maxEndByte = max(maxEndByte, r.End.Byte)
-			s.maxEndBytes = append(s.maxEndBytes, maxEndByte)
-		}
+		s.setRanges(s.Ranges)
 	}
 	return streams
+}
+
+func (s *Stream) setRanges(ranges []Range) {
+	slices.SortStableFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Start.Byte, b.Start.Byte) })
+	s.Ranges, s.maxEndBytes = ranges, s.maxEndBytes[:0]
+	var maxEndByte uint64
+	for _, r := range ranges {
+		maxEndByte = max(maxEndByte, r.End.Byte)
+		s.maxEndBytes = append(s.maxEndBytes, maxEndByte)
+	}
 }
 
 // listCopies returns the ranges that have streamByte, the longest first.
@@ -73,17 +82,61 @@ func (s *Stream) listCopies(streamByte uint64) (copies []Range) {
 // FindStart returns a position from which the ranges reach end without a gap, and have the records from firstOffset on. With
 // ErrGap, it returns the earliest position from which they do reach end.
 func (s *Stream) FindStart(ctx context.Context, firstOffset uint64, end store.Position) (store.Position, error) {
-	first := Range{entry: entry{Start: end}}
-	var gapErr error
-	for first.Start.Offset > firstOffset && gapErr == nil {
-		if copies := s.listCopies(first.Start.Byte - 1); len(copies) > 0 {
+	source, first, gapErr := s.findFirstRange(ctx, firstOffset, Range{entry: entry{Start: end}}, true)
+	first, err := source.CompleteRange(ctx, first)
+	return first.Start, cmp.Or(gapErr, err)
+}
+
+// CheckListedRanges is FindStart without a request. It assumes that the objects which s has not listed have no gap.
+func (s *Stream) CheckListedRanges(ctx context.Context, firstOffset uint64, end store.Position) error {
+	_, _, err := s.findFirstRange(ctx, firstOffset, Range{entry: entry{Start: end}}, false)
+	return err
+}
+
+// findFirstRange goes back from first, which has been read from s. It returns the last range that it has reached, and its bucket.
+func (s *Stream) findFirstRange(ctx context.Context, firstOffset uint64, first Range, mayList bool) (*Bucket, Range, error) {
+	for first.Start.Offset > firstOffset {
+		previousByte := first.Start.Byte - 1
+		switch copies := s.listCopies(previousByte); {
+		case s.Parent != nil && previousByte < s.ParentEndByte:
+			source, earlier, err := s.Parent.findFirstRange(ctx, firstOffset, first, mayList)
+			if earlier.Object == first.Object {
+				source = s.bucket
+			}
+			return source, earlier, err
+		case len(copies) > 0:
 			first = slices.MinFunc(copies, func(a, b Range) int { return cmp.Compare(a.Start.Byte, b.Start.Byte) })
-		} else {
-			gapErr = fmt.Errorf("%w: no object has the records before offset %d, and the log begins at %d", ErrGap, first.Start.Offset, firstOffset)
+		case !s.mayHaveUnlistedCopy(previousByte):
+			return s.bucket, first, fmt.Errorf("%w: no object has the records before offset %d, and the log begins at %d", ErrGap, first.Start.Offset, firstOffset)
+		case !mayList:
+			return s.bucket, first, nil
+		default:
+			if err := s.listOlderRanges(ctx); err != nil {
+				return s.bucket, first, err
+			}
 		}
 	}
-	first, err := s.bucket.CompleteRange(ctx, first)
-	return first.Start, cmp.Or(err, gapErr)
+	return s.bucket, first, nil
+}
+
+// FindNextStart returns the first start of a listed and readable range after streamByte, or end if that is earlier.
+func (s *Stream) FindNextStart(ctx context.Context, streamByte uint64, end store.Position) (_ store.Position, err error) {
+	if s.Parent != nil && streamByte < s.ParentEndByte {
+		next, err := s.Parent.FindNextStart(ctx, streamByte, end)
+		if err != nil || next.Byte < s.ParentEndByte {
+			return next, err
+		}
+		streamByte = s.ParentEndByte - 1
+	}
+	for _, r := range s.Ranges {
+		if streamByte < r.Start.Byte && r.Start.Byte < end.Byte {
+			r, err = s.bucket.CompleteRange(ctx, r)
+			if !IsDamage(err) {
+				return r.Start, err
+			}
+		}
+	}
+	return end, nil
 }
 
 // FindEndByte returns how far the ranges continue from streamByte without a gap.
@@ -102,6 +155,11 @@ func (s *Stream) ReadFrames(ctx context.Context, from store.Position, endByte ui
 		from = chunk.End
 		handleErr = handle(chunk)
 		return handleErr
+	}
+	if s.Parent != nil {
+		if err := s.Parent.ReadFrames(ctx, from, min(endByte, s.ParentEndByte), handleChunk); err != nil {
+			return err
+		}
 	}
 	for from.Byte < endByte {
 		if chunk := s.readSmallRanges(ctx, from, endByte); len(chunk.Frames) > 0 {

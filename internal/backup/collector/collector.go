@@ -26,6 +26,8 @@ type Collector struct {
 	segments map[streamID]bucket.Range
 	// blockers has a range that was not covered, for each tail object that the last pass has kept.
 	blockers map[string]bucket.Range
+	// isCopied has the restored logs that no longer need their origin.
+	isCopied map[ids.LogID]bool
 	// expiryTime is the store's time at the last search for expired records.
 	expiryTime time.Time
 }
@@ -41,6 +43,8 @@ type pass struct {
 	current      *catalog.State
 	// boundary is the last catalog from before horizon, or nil.
 	boundary *catalog.State
+	// isPinned is the result of findPinnedLogs.
+	isPinned map[ids.LogID]bool
 }
 
 // Collect makes one pass over target, which is the backup of the cluster with the catalog current.
@@ -50,6 +54,10 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 		return err
 	}
 	p := &pass{bucket: target, now: now, horizon: now.Add(-c.restoreWindow), current: current}
+	p.isPinned, err = c.findPinnedLogs(ctx, target, current)
+	if err != nil {
+		return err
+	}
 	catalogs, err := target.ListCatalogs(ctx)
 	if err != nil {
 		return err
@@ -70,7 +78,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	return errors.Join(errs...)
 }
 
-// isDeleted reports whether log was deleted before the horizon.
+// isDeleted reports whether log was deleted before the horizon, and is not pinned.
 func (p *pass) isDeleted(log ids.LogID) bool {
-	return p.boundary != nil && p.boundary.IsLogDeleted(log) && p.current.IsLogDeleted(log)
+	return p.boundary != nil && p.boundary.IsLogDeleted(log) && p.current.IsLogDeleted(log) && !p.isPinned[log]
 }

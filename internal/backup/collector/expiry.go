@@ -25,13 +25,19 @@ func (p *pass) deleteCatalogs(ctx context.Context, catalogs []bucket.Object) err
 		} else if err != nil {
 			return err
 		}
+		isKept := false
 		for _, log := range state.Logs() {
+			// A later pass must find a pinned log.
+			isKept = isKept || (p.isPinned[log.ID] && p.boundary.IsLogDeleted(log.ID))
 			if p.isDeleted(log.ID) && !isRemoved[log.ID] {
 				if err := p.deleteLog(ctx, log.ID); err != nil {
 					return err
 				}
 				isRemoved[log.ID] = true
 			}
+		}
+		if isKept {
+			continue
 		}
 		if err := p.bucket.Delete(ctx, object.Name); err != nil {
 			return err
@@ -92,7 +98,7 @@ func (p *pass) deleteExpiredSegments(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(bucket.Concurrency)
 	for _, log := range p.boundary.Logs() {
-		if mayExpire(log) {
+		if mayExpire(log) && !p.isPinned[log.ID] {
 			group.Go(func() error { return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx)) })
 		}
 	}

@@ -27,7 +27,7 @@ func (p *pass) deleteExpiredKeys(ctx context.Context) error {
 		if len(objects) > 0 && objects[0].Log != object.Log {
 			finishLog()
 		}
-		if object.StoreTime.Before(p.horizon) {
+		if object.StoreTime.Before(p.horizon) && !p.isPinned[object.Log] {
 			objects = append(objects, object)
 		}
 		return nil

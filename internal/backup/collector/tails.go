@@ -126,7 +126,8 @@ func (t *tailPass) findSegment(ctx context.Context, r bucket.Range) (bucket.Rang
 // its history has its own copy of the retained records. A range that was captured later may be the present history, because a
 // restored directory can continue in a lower generation.
 func (p *pass) supersedes(segment, r bucket.Range) bool {
-	return segment.History.Generation > r.History.Generation && segment.CaptureTime > r.CaptureTime && segment.StoreTime.Before(p.horizon)
+	return segment.History.Generation > r.History.Generation && segment.CaptureTime > r.CaptureTime && segment.StoreTime.Before(p.horizon) &&
+		!p.isPinned[r.Log]
 }
 
 // coversRange relies on the segment objects of a history having no gap before each of them.

@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -54,8 +55,8 @@ func (s *State) listLostKeyRanges() []keyindex.Range {
 // MayLoseKeys reports whether records that retention has removed may have had live keys that no key object has.
 func (s *State) MayLoseKeys() bool { return len(s.listLostKeyRanges()) > 0 }
 
-// ReadKeys passes all of offsets to write, with the keys that the backup has of them. It fails rather than omit a key that
-// MayLoseKeys has not announced.
+// ReadKeys passes all of offsets to write, with the keys that the backup has of them. It omits only the keys that
+// MayLoseKeys has announced, and those of the records that the backup has lost, which sets FrameLoss.
 func (s *State) ReadKeys(ctx context.Context, offsets keyindex.Range, write keyindex.KeyWriter) error {
 	var written []keyindex.Range
 	objectOffsets := keyindex.Range{Start: offsets.Start, End: min(offsets.End, s.keys.objectOffsets.End)}
@@ -126,8 +127,8 @@ func (b *keyBatch) writeKeys(end uint64) error {
 
 // visitFrameKeys passes the keys in the frames of offsets to visit, in offset order.
 func (s *State) visitFrameKeys(ctx context.Context, offsets keyindex.Range, visit func(sequencer.Key) error) error {
-	from, err := s.stream.FindStart(ctx, max(offsets.Start, s.Start.Offset), s.Extent.End)
-	if err != nil {
+	from, err := s.stream.FindStart(ctx, max(offsets.Start, s.Sequencer.FirstOffset()), s.Extent.End)
+	if err != nil && !s.acceptFrameLoss(err) {
 		return err
 	}
 	visitFrame := func(frame store.FrameInfo) error {
@@ -142,15 +143,32 @@ func (s *State) visitFrameKeys(ctx context.Context, offsets keyindex.Range, visi
 		}
 		return visit(key)
 	}
-	err = s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) (err error) {
-		_, visitErr := chunk.VisitFrames(func(frame store.FrameInfo) bool {
-			err = visitFrame(frame)
-			return err == nil
+	for from.Byte < s.Extent.End.Byte {
+		err = s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) (err error) {
+			from = chunk.End
+			_, visitErr := chunk.VisitFrames(func(frame store.FrameInfo) bool {
+				err = visitFrame(frame)
+				return err == nil
+			})
+			return cmp.Or(err, visitErr)
 		})
-		return cmp.Or(err, visitErr)
-	})
-	if errors.Is(err, errReplayEnded) {
-		return nil
+		if s.acceptFrameLoss(err) {
+			from, err = s.stream.FindNextStart(ctx, from.Byte, s.Extent.End)
+		}
+		if errors.Is(err, errReplayEnded) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// acceptFrameLoss is false for a listed object that is not found. A segment object may have replaced it, which another listing shows.
+func (s *State) acceptFrameLoss(err error) bool {
+	isAccepted := isLoss(err) && !errors.Is(err, objectstore.ErrNotFound)
+	if isAccepted {
+		s.FrameLoss = cmp.Or(s.FrameLoss, err)
+	}
+	return isAccepted
 }

@@ -17,7 +17,7 @@ import (
 type LogPlan struct {
 	catalog.RestoreSource
 	FirstOffset uint64
-	// SizeBytes is that of the frames to copy.
+	// SizeBytes is that of the retained records.
 	SizeBytes uint64
 	// Err is why the log cannot be restored.
 	Err error
@@ -27,6 +27,8 @@ type LogPlan struct {
 	MayLoseKeys bool
 }
 
+var errFirstUpload = fmt.Errorf("%w: the first upload of the log has not ended", bucket.ErrGap)
+
 // isLoss reports whether err shows that the backup lacks something, as opposed to a failure of the store or the keyring.
 func isLoss(err error) bool {
 	return bucket.IsDamage(err) || errors.Is(err, bucket.ErrGap) || errors.Is(err, objectstore.ErrNotFound) ||
@@ -35,35 +37,89 @@ func isLoss(err error) bool {
 
 // planLog fills plan, which has its Log. It returns the state to restore, or nil for an empty log.
 func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) (*State, error) {
-	ranges, err := index.ListRanges(ctx, plan.Log.ID)
+	streams, err := index.OpenStreams(ctx, plan.Log.ID, func(r bucket.Range) bool { return p.isListingEnough(plan.Log, r) })
 	if err != nil {
 		return nil, err
-	}
-	for _, r := range ranges {
-		plan.MaxOffset = max(plan.MaxOffset, r.End.Offset)
-	}
-	if origin := plan.Log.Origin; len(ranges) == 0 && origin != nil {
-		return nil, fmt.Errorf("%w: the log was restored from cluster %s, and has not been uploaded since", bucket.ErrGap, origin.ClusterID)
-	} else if len(ranges) == 0 {
+	} else if len(streams) == 0 && plan.Log.Origin != nil {
+		return p.planFromOrigin(ctx, plan)
+	} else if len(streams) == 0 {
 		return nil, nil
 	}
-	streams, err := p.removeReplacedHistories(ctx, p.Source.SplitHistories(ranges), plan.Log)
+	for _, stream := range streams {
+		for _, r := range stream.Ranges {
+			plan.MaxOffset = max(plan.MaxOffset, r.End.Offset)
+		}
+		// After a loss of the parent, the stream lacks its beginning.
+		if err := p.sources.attachParent(ctx, stream, selectParent(plan.Log, stream)); err != nil && !isLoss(err) {
+			return nil, err
+		}
+	}
+	streams, err = p.removeReplacedHistories(ctx, streams, plan.Log)
 	if err != nil {
 		return nil, err
 	}
 	state, err := p.selectState(ctx, streams, plan)
-	if err != nil || (state.baseIndex == 0 && state.Extent.End.Offset == state.Start.Offset) {
+	if errors.Is(err, errFirstUpload) && plan.Log.Origin != nil {
+		return p.planFromOrigin(ctx, plan)
+	} else if err != nil || (state.baseIndex == 0 && state.Extent.End.Offset == state.Sequencer.FirstOffset()) {
 		return nil, err
 	}
-	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
+	plan.describeState(state)
 	plan.IsWhole = plan.IsDeleted && state.minOpenHistoryID > p.Latest.HistoryID() && plan.Warning == nil
-	plan.MayLoseKeys = state.MayLoseKeys()
-	plan.SizeBytes = state.Extent.End.Byte - state.Start.Byte
+	end, history := state.Extent.End, state.stream.History
+	segmentByte, segmentIndex := state.stream.FindSegmentEnd()
 	plan.Origin = &catalog.Origin{
-		StoreURL: p.request.StoreURL, ClusterID: p.Source.ClusterID(), LogID: plan.Log.ID, HistoryNonce: state.stream.History.Nonce,
-		CheckpointIndex: state.baseIndex, EndByte: state.Extent.End.Byte, StateHash: state.computeHash(),
+		StoreURL: p.request.StoreURL, ClusterID: p.Source.ClusterID(), LogID: plan.Log.ID, Generation: history.Generation, HistoryNonce: history.Nonce,
+		CheckpointIndex: state.baseIndex, EndByte: end.Byte, EndOffset: end.Offset, StateHash: state.computeHash(),
+		// Each replica of an internal log has all its records (H6), and frames of version 1 have no key files.
+		IsInPlace:  !catalog.IsInternalLog(plan.Log.Name) && state.Sequencer.IsUpgraded() && state.Sequencer.FirstOffset() < end.Offset,
+		NeedsTails: segmentByte < end.Byte || segmentIndex != state.baseIndex,
+	}
+	if state.stream.Parent != nil {
+		plan.Origin.Parent = selectParent(plan.Log, state.stream)
 	}
 	return state, nil
+}
+
+func (plan *LogPlan) describeState(state *State) {
+	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
+	plan.MayLoseKeys, plan.SizeBytes = state.MayLoseKeys(), state.Sequencer.RetainedBytes()
+}
+
+// isListingEnough reports whether the plan of log needs no segment object that is listed after r. After a forced recovery, it compares
+// all histories.
+func (p *Plan) isListingEnough(log *catalog.Log, r bucket.Range) bool {
+	if count := len(log.Recoveries); p.request.ReadConcurrency > 0 || (count > 0 && log.Recoveries[count-1].Survivor != 0) {
+		return false
+	}
+	isCopy := log.Origin != nil && r.End.Byte < log.Origin.EndByte
+	return isCopy || (r.CheckpointIndex != 0 && (p.request.ToTime.IsZero() || r.CaptureTime <= p.request.ToTime.UnixNano()))
+}
+
+// selectParent returns the origin of log without its voters if stream still depends on it, and otherwise nil.
+func selectParent(log *catalog.Log, stream *bucket.Stream) *catalog.Origin {
+	if segmentByte, _ := stream.FindSegmentEnd(); log.Origin == nil || !log.Origin.IsInPlace || segmentByte >= log.Origin.EndByte {
+		return nil
+	}
+	parent := *log.Origin
+	parent.Voters = nil
+	return &parent
+}
+
+// planFromOrigin repeats the restore of a log that has uploaded no checkpoint since.
+func (p *Plan) planFromOrigin(ctx context.Context, plan *LogPlan) (*State, error) {
+	state, err := BuildState(ctx, p.sources, plan.Log.Origin)
+	if err != nil {
+		return nil, fmt.Errorf("the log was restored from cluster %s, and has not been uploaded since: %w", plan.Log.Origin.ClusterID, err)
+	}
+	plan.describeState(state)
+	plan.Origin = new(*plan.Log.Origin)
+	return state, nil
+}
+
+// DependsOnOrigin reports whether the log's own objects lack records that the source of its earlier restore has.
+func (plan *LogPlan) DependsOnOrigin() bool {
+	return plan.Origin != nil && (plan.Origin.Parent != nil || plan.Origin.LogID != plan.Log.ID)
 }
 
 // removeReplacedHistories removes the streams that precede the history of log in streams, although its last forced recovery has
@@ -125,7 +181,11 @@ func (p *Plan) selectState(ctx context.Context, streams []*bucket.Stream, plan *
 	if plan.Warning != nil {
 		return nil, plan.Warning
 	} else if toTime.IsZero() {
-		return nil, fmt.Errorf("%w: the first upload of the log has not ended", bucket.ErrGap)
+		return nil, errFirstUpload
+	}
+	if plan.Log.Origin != nil {
+		plan.Warning = errors.New("it has no checkpoint between its own restore and the requested time")
+		return nil, errFirstUpload
 	}
 	state, err := p.selectBeginning(ctx, streams[len(streams)-1])
 	if err != nil {
@@ -137,19 +197,19 @@ func (p *Plan) selectState(ctx context.Context, streams []*bucket.Stream, plan *
 // selectBeginning returns the state before the first frame of stream, for a requested time that precedes all checkpoints.
 func (p *Plan) selectBeginning(ctx context.Context, stream *bucket.Stream) (*State, error) {
 	state, err := loadBeginning(ctx, p.Source, stream)
-	if err != nil || state.Start.Byte == 0 {
+	if err != nil || state.Extent.Start.Byte == 0 {
 		return state, err
 	}
-	if startTime := time.Unix(0, state.Start.Timestamp); startTime.After(p.request.ToTime) {
+	if startTime := time.Unix(0, state.Extent.Start.Timestamp); startTime.After(p.request.ToTime) {
 		return nil, fmt.Errorf("%w: it has no record of the log before %s", bucket.ErrGap, startTime.UTC().Format(time.RFC3339))
 	}
 	// Only the oldest checkpoint shows whether retention has removed the earlier records, or the store has lost them.
 	checkpoints := listCheckpoints(stream)
 	slices.Reverse(checkpoints)
 	oldest, err := p.loadAnyCheckpoint(ctx, stream, checkpoints)
-	if oldest != nil && oldest.Sequencer.FirstOffset() < state.Start.Offset {
+	if oldest != nil && oldest.Sequencer.FirstOffset() < state.Extent.Start.Offset {
 		return nil, fmt.Errorf("%w: no object has the records before offset %d, and the log begins at %d",
-			bucket.ErrGap, state.Start.Offset, oldest.Sequencer.FirstOffset())
+			bucket.ErrGap, state.Extent.Start.Offset, oldest.Sequencer.FirstOffset())
 	}
 	return state, err
 }

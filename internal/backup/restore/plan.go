@@ -16,7 +16,6 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/envelope"
-	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // Request selects a state of a backup.
@@ -32,6 +31,8 @@ type Request struct {
 	ToTime time.Time
 	// ReadConcurrency, unless it is 0, is the number of logs at a time whose frames are all read and verified.
 	ReadConcurrency int
+	// OpenBucket reaches the sources of the logs that were themselves restored.
+	OpenBucket OpenBucket
 }
 
 // Plan is what a restore would create.
@@ -46,6 +47,8 @@ type Plan struct {
 	OtherDeletedLogs []ids.LogID
 
 	request Request
+	// sources has the origins of Logs.
+	sources *Sources
 	// laterLogs were created around the requested time, and count only if they have records before it.
 	laterLogs map[ids.LogID]bool
 }
@@ -72,20 +75,29 @@ func (p *Plan) planLogs(ctx context.Context) error {
 	for _, log := range p.Logs {
 		selected[log.Log.ID] = true
 	}
-	index, err := p.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] })
+	readsFrames := p.request.ReadConcurrency > 0 || !p.request.ToTime.IsZero()
+	index, err := p.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] }, !readsFrames)
 	if err != nil {
 		return err
 	}
+	return p.planLogsIn(ctx, index)
+}
+
+func (p *Plan) planLogsIn(ctx context.Context, index *bucket.Index) error {
+	var origins []*catalog.Origin
+	for _, log := range p.Logs {
+		origins = append(origins, log.Log.Origin)
+	}
+	p.sources = NewSources(p.request.OpenBucket, origins)
 	p.DamagedObjects = append(p.DamagedObjects, index.DamagedObjects...)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(cmp.Or(p.request.ReadConcurrency, bucket.Concurrency))
+	group.SetLimit(cmp.Or(p.request.ReadConcurrency, bucket.RestoreConcurrency))
 	for position := range p.Logs {
 		log := &p.Logs[position]
 		group.Go(func() error {
 			state, err := p.planLog(ctx, index, log)
 			if state != nil && p.request.ReadConcurrency > 0 {
-				err = state.ReadFrames(ctx, state.Start, func(store.Chunk) error { return nil })
-				err = cmp.Or(err, state.verifyKeys(ctx))
+				err = state.verify(ctx)
 			}
 			if err != nil && !isLoss(err) {
 				return fmt.Errorf("log %q: %w", log.Log.Name, err)

@@ -25,9 +25,9 @@ const indexShift = 40
 // State is the first state of a restored log.
 type State struct {
 	apply.State
-	// Start is a position from which stream has all retained records.
-	Start  store.Position
-	stream *bucket.Stream
+	// FrameLoss, unless it is nil, is why ReadKeys could not read some records.
+	FrameLoss error
+	stream    *bucket.Stream
 	// baseIndex is that of the uploaded checkpoint from which the state was built, or 0.
 	baseIndex uint64
 	keys      keyPlan
@@ -35,7 +35,13 @@ type State struct {
 	minOpenHistoryID uint64
 }
 
-// ReadFrames passes the frames of s from position from on to handle. It fails unless they end at the position of s.
+// FindRetainedStart returns a position from which the backup has all retained records.
+func (s *State) FindRetainedStart(ctx context.Context) (store.Position, error) {
+	return s.stream.FindStart(ctx, s.Sequencer.FirstOffset(), s.Extent.End)
+}
+
+// ReadFrames passes the frames of s from position from on to handle. It follows FindRetainedStart, and fails unless they end at the
+// position of s.
 func (s *State) ReadFrames(ctx context.Context, from store.Position, handle func(store.Chunk) error) error {
 	err := s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) error {
 		from = chunk.End
@@ -45,6 +51,18 @@ func (s *State) ReadFrames(ctx context.Context, from store.Position, handle func
 		err = fmt.Errorf("%w: the frames end at %+v, and their checkpoint at %+v", store.ErrDiverged, from, s.Extent.End)
 	}
 	return err
+}
+
+// verify reads all frames and key objects of s.
+func (s *State) verify(ctx context.Context) error {
+	start, err := s.FindRetainedStart(ctx)
+	if err == nil {
+		err = s.ReadFrames(ctx, start, func(store.Chunk) error { return nil })
+	}
+	if err == nil {
+		err = s.verifyKeys(ctx)
+	}
+	return cmp.Or(err, s.FrameLoss)
 }
 
 func (s *State) computeHash() uint64 {
@@ -58,7 +76,7 @@ func listCheckpoints(stream *bucket.Stream) []bucket.Range {
 	return ranges
 }
 
-// loadCheckpoint returns the state in base, and fails with bucket.ErrGap unless stream has its records.
+// loadCheckpoint returns the state in base, and fails with bucket.ErrGap if the listed objects lack some of its records.
 func loadCheckpoint(ctx context.Context, source *bucket.Bucket, stream *bucket.Stream, base bucket.Range) (*State, error) {
 	encoded, err := source.ReadCheckpoint(ctx, base)
 	if err != nil {
@@ -74,14 +92,13 @@ func loadCheckpoint(ctx context.Context, source *bucket.Bucket, stream *bucket.S
 		return nil, err
 	}
 	state.minOpenHistoryID = state.Sequencer.Settings().MinOpenHistoryID
-	state.Start, err = stream.FindStart(ctx, state.Sequencer.FirstOffset(), state.Extent.End)
-	return state, err
+	return state, stream.CheckListedRanges(ctx, state.Sequencer.FirstOffset(), state.Extent.End)
 }
 
 // loadBeginning returns the state before the first frame of stream.
 func loadBeginning(ctx context.Context, source *bucket.Bucket, stream *bucket.Stream) (*State, error) {
 	first, err := source.CompleteRange(ctx, stream.Ranges[0])
-	state := &State{stream: stream, Start: first.Start}
+	state := &State{stream: stream}
 	state.Sequencer, state.Extent = &sequencer.AppliedState{}, store.Extent{Start: first.Start, End: first.Start}
 	return state, err
 }
@@ -129,24 +146,29 @@ func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(stor
 	return nil
 }
 
-// BuildState returns the state that origin names. index must have the log of origin.
-func BuildState(ctx context.Context, source *bucket.Bucket, index *bucket.Index, origin *catalog.Origin) (*State, error) {
-	ranges, err := index.ListRanges(ctx, origin.LogID)
+// beginAtEnd makes s a state whose replicas store no frame, and read all from the objects of its stream.
+func (s *State) beginAtEnd() {
+	end := s.Extent.End
+	s.Extent.Start = end
+	s.Sequencer.SetOrigin(s.stream.History.Generation, s.stream.History.Nonce,
+		sequencer.UploadMark{Byte: end.Byte, Offset: end.Offset, Timestamp: end.Timestamp, Hash: end.Hash})
+}
+
+// BuildState returns the state that origin names, which must be among those of sources.
+func BuildState(ctx context.Context, sources *Sources, origin *catalog.Origin) (*State, error) {
+	stream, err := sources.openStream(ctx, origin)
 	if err != nil {
 		return nil, err
 	}
-	streams := source.SplitHistories(slices.DeleteFunc(ranges, func(r bucket.Range) bool { return r.History.Nonce != origin.HistoryNonce }))
-	err = fmt.Errorf("the backup of cluster %s no longer has the planned state of its log %d", origin.ClusterID, origin.LogID)
-	if len(streams) == 0 {
-		return nil, err
-	}
+	source := stream.Bucket()
+	err = fmt.Errorf("%w: the backup of cluster %s no longer has the planned state of its log %d", bucket.ErrGap, origin.ClusterID, origin.LogID)
 	var state *State
 	if origin.CheckpointIndex == 0 {
-		state, err = loadBeginning(ctx, source, streams[0])
+		state, err = loadBeginning(ctx, source, stream)
 	}
-	for _, base := range listCheckpoints(streams[0]) {
+	for _, base := range listCheckpoints(stream) {
 		if base.CheckpointIndex == origin.CheckpointIndex && err != nil {
-			state, err = loadCheckpoint(ctx, source, streams[0], base)
+			state, err = loadCheckpoint(ctx, source, stream, base)
 		}
 	}
 	if err == nil {
@@ -157,6 +179,9 @@ func BuildState(ctx context.Context, source *bucket.Bucket, index *bucket.Index,
 	}
 	if hash := state.computeHash(); hash != origin.StateHash {
 		return nil, fmt.Errorf("the restored state of log %d has the hash %x, and its plan %x", origin.LogID, hash, origin.StateHash)
+	}
+	if origin.IsInPlace {
+		state.beginAtEnd()
 	}
 	state.Configuration = raft.Configuration{Voters: slices.Sorted(slices.Values(origin.Voters))}
 	return state, nil

@@ -38,5 +38,11 @@ func PlanUndelete(ctx context.Context, source *bucket.Bucket, current *catalog.S
 		return nil, fmt.Errorf("%w: the backup has no such deletion of %q, and other deleted logs of that name have the IDs %v; "+
 			"if the object store has missed the deletion, use 'weir restore' with --to-time", catalog.ErrLogNotFound, request.Log, plan.OtherDeletedLogs)
 	}
+	// The segment objects of a closed log are complete, which saves the read of all tail objects.
+	unplanned := plan.Logs[0]
+	if err := plan.planLogsIn(ctx, source.CreateEmptyIndex()); err != nil || plan.Logs[0].IsWhole {
+		return plan, err
+	}
+	plan.Logs[0] = unplanned
 	return plan, plan.planLogs(ctx)
 }

@@ -13,16 +13,29 @@ import (
 // Origin names the state from which a restored log starts. Each of Voters builds that state from the objects by itself.
 type Origin struct {
 	StoreURL string
-	// ClusterID, LogID and HistoryNonce name the stream in the backup.
+	// ClusterID, LogID, Generation and HistoryNonce name the stream in the backup.
 	ClusterID    string
 	LogID        ids.LogID
+	Generation   uint32
 	HistoryNonce uint64
 	// CheckpointIndex is that of an uploaded checkpoint, or 0. The frames after it, up to EndByte, are added to its state.
-	CheckpointIndex, EndByte uint64
+	CheckpointIndex, EndByte, EndOffset uint64
+	// IsInPlace means that the replicas begin at EndByte, and read the earlier records from the backup until the log has its own copy.
+	// NeedsTails means that the segment objects of the stream may end before that state.
+	IsInPlace, NeedsTails bool
+	// Parent is nil, or the origin of LogID if that log has not copied its own history. It has no Voters.
+	Parent *Origin
 	// StateHash is that of the result, so that no two replicas start differently.
 	StateHash uint64
 	// Voters is the Raft configuration of that state.
 	Voters []ids.ReplicaID
+}
+
+// Ancestors yields o, unless it is nil, and then its parents.
+func (o *Origin) Ancestors(yield func(*Origin) bool) {
+	for o != nil && yield(o) {
+		o = o.Parent
+	}
 }
 
 // RestoreSource is what a backup has of one log.
@@ -126,6 +139,7 @@ func (o *Origin) toMessage() *catalogv1.Origin {
 	return &catalogv1.Origin{
 		StoreUrl: o.StoreURL, ClusterId: o.ClusterID, LogId: uint64(o.LogID), HistoryNonce: o.HistoryNonce,
 		CheckpointIndex: o.CheckpointIndex, EndByte: o.EndByte, StateHash: o.StateHash, Voters: convertIntegers[uint64](o.Voters),
+		Generation: o.Generation, EndOffset: o.EndOffset, InPlace: o.IsInPlace, NeedsTails: o.NeedsTails, Parent: o.Parent.toMessage(),
 	}
 }
 
@@ -137,5 +151,7 @@ func parseOrigin(message *catalogv1.Origin) *Origin {
 		StoreURL: message.StoreUrl, ClusterID: message.ClusterId, LogID: ids.LogID(message.LogId),
 		HistoryNonce: message.HistoryNonce, CheckpointIndex: message.CheckpointIndex, EndByte: message.EndByte,
 		StateHash: message.StateHash, Voters: convertIntegers[ids.ReplicaID](message.Voters),
+		Generation: message.Generation, EndOffset: message.EndOffset, IsInPlace: message.InPlace, NeedsTails: message.NeedsTails,
+		Parent: parseOrigin(message.Parent),
 	}
 }

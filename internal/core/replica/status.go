@@ -66,6 +66,8 @@ type Status struct {
 	Settings sequencer.Settings
 	// UploadedOffset is the end of the records that the log knows to be in the object store.
 	UploadedOffset uint64
+	// FormerUploads is sequencer.State.FormerUploads.
+	FormerUploads sequencer.UploadedHistory
 	// KeyUpload is the zero value unless a key object is due.
 	KeyUpload sequencer.KeyUpload
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
@@ -176,6 +178,7 @@ func (r *Replica) Status() Status {
 		Backlog:       r.account.Backlog(), Cursors: r.state.Cursors(), Gaps: r.state.Gaps(),
 		FullResources: r.listFullResources(), LacksHistory: r.lacksHistory(), DefersHistory: r.defersHistory(),
 	}
+	status.FormerUploads = r.state.FormerUploads()
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()

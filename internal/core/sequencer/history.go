@@ -63,8 +63,8 @@ func (s *logState) beginHistory(term uint64, body []byte) {
 	s.history.minOffset = max(s.history.minOffset, minOffset)
 	if !s.HasHistory(term) {
 		s.termEnds, s.formerUploads = termEnds{}, s.selectLongestUploads()
+		s.uploads = s.selectFirstUploads()
 		s.history.nonce, s.history.term = nonce, term
-		s.uploads = Uploads{}
 		s.sealSegment()
 	}
 }

@@ -18,7 +18,7 @@ func (s *logState) FindFirstUnsavedKeyOffset() uint64 {
 // PlanKeyUpload returns the zero value until a segment object or a trim has passed an unsaved key. An object for each key file would
 // cost more requests than all other objects.
 func (s *logState) PlanKeyUpload() KeyUpload {
-	if start := s.FindFirstUnsavedKeyOffset(); start < max(s.uploads.Segment.Offset, s.firstOffset) {
+	if start := s.FindFirstUnsavedKeyOffset(); start < max(s.uploads.Segment.Offset, s.formerUploads.EndOffset, s.firstOffset) {
 		return KeyUpload{HistoryNonce: s.history.nonce, Start: start, End: s.keyFiles.recentFloor}
 	}
 	return KeyUpload{}

@@ -52,6 +52,24 @@ func (s *logState) dropCopiedUploads() {
 	}
 }
 
+// FormerUploads returns the objects of another history on which the log depends, or the zero value.
+func (s *logState) FormerUploads() UploadedHistory { return s.formerUploads }
+
+// SetOrigin follows EndHistory. The objects of the source's history have the stream up to end, and the log's tail objects continue
+// there while its segment objects copy them.
+func (s *AppliedState) SetOrigin(generation uint32, nonce uint64, end UploadMark) {
+	s.formerUploads = UploadedHistory{Generation: generation, Nonce: nonce, EndByte: end.Byte, EndOffset: end.Offset}
+	s.uploads = Uploads{Tail: end}
+}
+
+// selectFirstUploads returns the marks with which the next history begins.
+func (s *logState) selectFirstUploads() Uploads {
+	if tail := s.uploads.Tail; s.history.term == 0 && tail.Byte == s.formerUploads.EndByte && tail.Index == 0 {
+		return Uploads{Tail: tail}
+	}
+	return Uploads{}
+}
+
 // KeepUploadedPrefix makes s, a result of NewSalvagedState for a store that begins at stream byte startByte, retain the
 // records from firstOffset on that the objects of earlier have before that store. Without it, an eviction would become a trim.
 func (s *AppliedState) KeepUploadedPrefix(earlier *AppliedState, firstOffset, startByte uint64) {

@@ -53,6 +53,7 @@ func (s *Service) GetBackupStatus(ctx context.Context, request *weirv1.GetBackup
 		}
 		response.OldestPendingSeconds = max(response.OldestPendingSeconds, node.OldestPendingSeconds)
 		response.PendingLogCount += node.PendingLogCount
+		response.DependentLogCount += node.DependentLogCount
 		unreportedCount -= int(node.LedLogCount)
 	}
 	if response.Enabled {
@@ -102,6 +103,11 @@ func (b *statusBuilder) addBackup() {
 		if backup.GetEvictionError() != "" {
 			b.addProblem(severityWarning, "eviction", name, logList{}, "%s %s", name, backup.EvictionError)
 		}
+		if count := backup.GetDependentLogCount(); count > 0 {
+			b.response.HasBackup = false
+			b.addProblem(severityInfo, "restore", name, logList{}, "%d logs that %s leads read their history from the source of their restore; "+
+				"keep those objects until the cluster's own backup has a copy", count, name)
+		}
 		if backup.GetRestoreError() != "" {
 			b.addProblem(severityWarning, "restore", name, logList{}, "%s %s", name, backup.RestoreError)
 		}
@@ -119,6 +125,7 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	}
 	expectedOffsets, pendingLogs := s.waitForUploads(ctx, state)
 	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
+	s.waitForCopies(ctx, state)
 	s.Backup.WaitForCatalog(ctx, state, uploadTimeout)
 	plan, err := s.Backup.PlanRestore(ctx, request, true)
 	if err != nil {
@@ -149,6 +156,8 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 			addFailure(&weirv1.BackupLog{Name: log.Name, Error: "the catalog in the backup lacks the log"})
 		case logPlan.Err != nil || logPlan.Warning != nil:
 			addFailure(convertLogPlan(log.Name, logPlan, errors.Join(logPlan.Err, logPlan.Warning)))
+		case logPlan.DependsOnOrigin():
+			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("its history is still being copied from the backup of cluster %s", log.Origin.ClusterID)))
 		case !isKnown:
 			addFailure(convertLogPlan(log.Name, logPlan, errors.New("the log has no leader that knows its end")))
 		case logPlan.NextOffset < expectedOffset:
@@ -161,6 +170,16 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 		}
 	}
 	return response, nil
+}
+
+// waitForCopies waits up to uploadTimeout until no log reads from the source of its restore.
+func (s *Service) waitForCopies(ctx context.Context, state *catalog.State) {
+	isCopying := func(node *weirv1.NodeBackupStatus) bool { return node.DependentLogCount > 0 }
+	for deadline := time.Now().Add(uploadTimeout); slices.ContainsFunc(s.collectBackupStatuses(ctx, state), isCopying); {
+		if time.Now().After(deadline) || !timer.Wait(ctx, backupPollInterval) {
+			return
+		}
+	}
 }
 
 // waitForUploads returns the first end that the leader of each log reports, once that is uploaded or after uploadTimeout.

@@ -48,7 +48,7 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 			return selectDeletedPartitions(ctx, state, request.KafkaTopic, current)
 		}
 		return []*catalog.Log{current}, state.CheckPartitionDeletion(current)
-	}, s.planDeletionUpload(request), request.Force)
+	}, s.planDeletionUpload(ctx, request), request.Force)
 	if err == nil {
 		s.waitForPropagation(ctx, state)
 	} else if hasBegun && request.KafkaTopic != "" {

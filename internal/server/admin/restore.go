@@ -142,6 +142,9 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		r.addWarning("%d logs, such as %q, may lose idempotency keys of records that retention has removed, because no key object has them; "+
 			"a repeat of those appends is stored again", len(namesWithoutKeys), namesWithoutKeys[0])
 	}
+	if r.Backup.URL() == "" {
+		r.addWarning("the cluster has no object store of its own, so its logs will always read their history from %s", r.request.ObjectStore)
+	}
 	response.LogCount, response.FailureCount = uint32(len(r.names)), uint32(len(failures))
 	response.Logs = append(failures, response.Logs...)
 	response.Logs = response.Logs[:min(len(response.Logs), maxListedRestoredLogs)]

@@ -54,12 +54,20 @@ func describeUndelete(plan *restore.Plan, restored *weirv1.RestoreResponse) *wei
 }
 
 // planDeletionUpload returns how a deletion treats the backup. It runs before anything changes.
-func (s *Service) planDeletionUpload(request *weirv1.DeleteLogRequest) cluster.PrepareDeletion {
-	return func(ctx context.Context, state *catalog.State, logs []*catalog.Log) (needsUpload bool, err error) {
-		if state.ObjectStore == "" || s.Backup.IsDisabled() || catalog.IsInternalLog(request.Name) {
+func (s *Service) planDeletionUpload(ctx context.Context, request *weirv1.DeleteLogRequest) cluster.PrepareDeletion {
+	// A new cluster records its store within a second.
+	var storeErr error
+	if state := s.cluster.Catalog(); state.ObjectStore == "" && s.Backup != nil && s.Backup.URL() != "" && state.ClusterVersion() >= ids.ClusterVersion4 {
+		storeErr = s.Backup.WaitForStore(ctx)
+	}
+	return func(ctx context.Context, state *catalog.State, logs []*catalog.Log) (needsUpload bool, _ error) {
+		if (state.ObjectStore == "" && storeErr == nil) || s.Backup.IsDisabled() || catalog.IsInternalLog(request.Name) {
 			return false, nil
 		}
-		err = s.Backup.PutDeletions(ctx, state, logs)
+		err := storeErr
+		if err == nil {
+			err = s.Backup.PutDeletions(ctx, state, logs)
+		}
 		if request.Force || request.SkipUpload {
 			return false, nil
 		} else if err != nil {

@@ -20,7 +20,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-const maxIdleConnections = 64
+const maxIdleConnections = 256
 
 // s3Backend keeps objects in a bucket.
 type s3Backend struct {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -87,7 +87,7 @@ func TestLostObjectIsUploadedAgain(t *testing.T) {
 	})
 }
 
-func TestRestoreEndsBeforeDamagedRecords(t *testing.T) {
+func TestDamagedRecordsFailOnlyTheirOwnReadsAfterARestore(t *testing.T) {
 	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, "log")
 		// The damage is in another block of the second object than its directory.
@@ -100,11 +100,21 @@ func TestRestoreEndsBeforeDamagedRecords(t *testing.T) {
 		damaged := slices.Clone(tails[key])
 		damaged[100] ^= 1
 		c.ObjectStore.SetObject(key, damaged)
-		_, err := tryRestore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
-		knownbug.ExpectFailure(t, "damaged-object", func(check require.TestingT) { require.NoError(check, err) })
-
-		// The procedure of docs/backup.md.
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		for _, number := range []int{0, 20} {
+			page, err := c.Client.Read(t.Context(), "copy", client.AtOffset(uint64(number)), 10)
+			require.NoError(t, err)
+			require.Len(t, page.Records, 10)
+			result, err := appendKeyed(t.Context(), c, "copy", createValue("log", number, 100))
+			require.NoError(t, err)
+			require.True(t, result.Duplicate)
+		}
+		_, err := c.Client.Read(t.Context(), "copy", client.AtOffset(10), 10)
 		require.ErrorContains(t, err, path.Base(key))
+		time.Sleep(maxLoss)
+		require.Contains(t, getStatus(t, c).Nodes[0].Error, path.Base(key))
+
+		// Without the object, the log ends before it.
 		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy", SkipUpload: true})
 		require.NoError(t, err)
 		c.ObjectStore.SetObject(key, nil)

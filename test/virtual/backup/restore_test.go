@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -251,9 +252,13 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 			storetest.Forward(writer, request, upstream)
 		})
 		go func() { _, _ = tryRestore(t, successor, &weirv1.RestoreRequest{}) }() // The power loss ends it.
-		for getStatus(t, successor).Nodes[0].RestoredBytes < 2<<20 {
-			time.Sleep(50 * time.Millisecond)
-		}
+		successor.WaitUntil("a replica is being restored", func(context.Context) error {
+			if getStatus(t, successor).Nodes[0].RestoringReplicaCount == 0 {
+				return errors.New("restoring_replica_count is 0")
+			}
+			return nil
+		})
+		time.Sleep(time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
 		_, err := appendKeyed(ctx, successor, "log", "too early")
@@ -273,13 +278,10 @@ func TestInterruptedRestoreContinues(t *testing.T) {
 	})
 }
 
-func TestRestoredLogCommitsOnlyOnceAMajorityHasItsRecords(t *testing.T) {
+func TestRestoredLogCommitsOnlyOnceAMajorityHasItsKeys(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, "log")
-		for range 100 {
-			_, err := c.Client.Append(t.Context(), "log", client.Record{Value: make([]byte, 50_000)})
-			require.NoError(t, err)
-		}
+		appendValues(t, c, "log", 0, 100, 100)
 		verifyBackup(t, c)
 		c.Destroy()
 		successor := c.StartSuccessor()
@@ -290,6 +292,10 @@ func TestRestoredLogCommitsOnlyOnceAMajorityHasItsRecords(t *testing.T) {
 		_, err := appendKeyed(t.Context(), successor, "log", "first")
 		require.NoError(t, err)
 		first.LosePower()
+		result, err := appendKeyed(t.Context(), successor, "log", createValue("log", 0, 100))
+		require.NoError(t, err)
+		require.True(t, result.Duplicate)
+		successor.Network.Heal()
 		require.Len(t, readValues(t, successor, "log"), 101)
 	})
 }

@@ -789,6 +789,11 @@ type Origin struct {
 	EndByte         uint64                 `protobuf:"varint,6,opt,name=end_byte,json=endByte,proto3" json:"end_byte,omitempty"`
 	StateHash       uint64                 `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	Voters          []uint64               `protobuf:"varint,8,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Generation      uint32                 `protobuf:"varint,9,opt,name=generation,proto3" json:"generation,omitempty"`
+	EndOffset       uint64                 `protobuf:"varint,10,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	InPlace         bool                   `protobuf:"varint,11,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
+	NeedsTails      bool                   `protobuf:"varint,12,opt,name=needs_tails,json=needsTails,proto3" json:"needs_tails,omitempty"`
+	Parent          *Origin                `protobuf:"bytes,13,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -875,6 +880,41 @@ func (x *Origin) GetStateHash() uint64 {
 func (x *Origin) GetVoters() []uint64 {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *Origin) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Origin) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *Origin) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
+}
+
+func (x *Origin) GetNeedsTails() bool {
+	if x != nil {
+		return x.NeedsTails
+	}
+	return false
+}
+
+func (x *Origin) GetParent() *Origin {
+	if x != nil {
+		return x.Parent
 	}
 	return nil
 }
@@ -1393,7 +1433,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12&\n" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
-	"\aclosing\x18) \x01(\bR\aclosing\"\xfd\x01\n" +
+	"\aclosing\x18) \x01(\bR\aclosing\"\xa9\x03\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +
@@ -1404,7 +1444,17 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\bend_byte\x18\x06 \x01(\x04R\aendByte\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\a \x01(\x06R\tstateHash\x12\x16\n" +
-	"\x06voters\x18\b \x03(\x04R\x06voters\"\xb4\x02\n" +
+	"\x06voters\x18\b \x03(\x04R\x06voters\x12\x1e\n" +
+	"\n" +
+	"generation\x18\t \x01(\rR\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\n" +
+	" \x01(\x04R\tendOffset\x12\x19\n" +
+	"\bin_place\x18\v \x01(\bR\ainPlace\x12\x1f\n" +
+	"\vneeds_tails\x18\f \x01(\bR\n" +
+	"needsTails\x12/\n" +
+	"\x06parent\x18\r \x01(\v2\x17.weir.catalog.v1.OriginR\x06parent\"\xb4\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -1479,13 +1529,14 @@ var file_weir_catalog_v1_catalog_proto_depIdxs = []int32{
 	12, // 10: weir.catalog.v1.Delta.end_offsets:type_name -> weir.catalog.v1.Delta.EndOffsetsEntry
 	6,  // 11: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
 	5,  // 12: weir.catalog.v1.Log.origin:type_name -> weir.catalog.v1.Origin
-	9,  // 13: weir.catalog.v1.UsedOffsets.recent_names:type_name -> weir.catalog.v1.DeletedName
-	11, // 14: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 13: weir.catalog.v1.Origin.parent:type_name -> weir.catalog.v1.Origin
+	9,  // 14: weir.catalog.v1.UsedOffsets.recent_names:type_name -> weir.catalog.v1.DeletedName
+	11, // 15: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_weir_catalog_v1_catalog_proto_init() }

@@ -1,0 +1,34 @@
+# Restore in place
+
+Every replica copied a log's retained records before it took appends, so the outage grew with the history: 200 MB took 30 to 41 s in 10,000 logs, and a year does not fit the disks at all. The target is 5 minutes for 100,000 logs,
+whatever their history.
+
+## A restored log is an evicted one
+
+[Tiering](tiering.md) lets a store begin after the log's first offset, and lets a new history depend on the objects of a former one. A restore uses both: each voter installs a store that begins at the log's end, and
+the former history is the origin, in another cluster's objects. Raft, snapshots, H1 and the fill needed no change. The ordinary uploader copies the history, and the entry whose segment mark passes the origin's end drops it.
+
+| Option that lost | Why |
+|---|---|
+| The history is a missing range | H1, the hand-over and the fill would each need an exception for it |
+| Upload nothing until the copy has ended | A year takes days, and so would be the loss. The tail mark starts at the origin's end instead |
+| Start the segment mark there too, and copy backward | A segment object would no longer prove that all before it exist, on which the collector rests |
+| Refer to the source's objects for good | Its collector or its operator deletes them |
+| Copy inside the store | An object's key is bound to its name |
+| Fill the disks if the cluster has no store | A rehearsal would need disks for the whole history. The command warns instead |
+
+A cluster that is lost during the copy has only its new records. Its origin then becomes the *parent* of the next one, so a log can depend on several backups. The collector keeps an origin in its own cluster, as after an undelete, until a segment object shows the copy.
+Internal logs are still copied whole (H6). So is a state from before the upgrade entry, which has no key files.
+
+## What a restore reads
+
+| Step | Before | Now |
+|---|---|---|
+| Segment listing | All pages: 7,000 for the busiest log of the target | 16 names, and more only until a checkpoint and the frames of recent keys are found |
+| Tail directories, on the planning node | Every range in memory: 21 million at the target | Consecutive ranges are joined while they arrive, except for a log's newest 8 |
+| Tail directories, on each node | Always | Only if a local log's state is not in segment objects. An undelete reads none |
+| Requests at a time | 32 | 256 |
+| Frames | All | Those whose keys no key object has, which is at most 3 hours or 64 MiB of a log |
+
+So a plan no longer proves that the oldest objects exist. A lost or damaged one fails only the reads of its records, where it formerly kept the whole log from starting. If a voter meets one while it collects keys, it omits the keys of those records, so
+that a repeat stores them again. The copy stops at it, because a store that lacks an object for a while must not make a gap permanent.
