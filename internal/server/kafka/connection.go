@@ -76,7 +76,8 @@ type connection struct {
 	output *[]byte
 	// borrowedBuffers return to weirv1.BufferPool once the response that is being built is encoded. They belong to the writer.
 	borrowedBuffers []*[]byte
-	// leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
+	// readAheads, leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
+	readAheads       readAheadTable
 	leaderSearch     leaderSearch
 	catalogOutage    readGap
 	gaps             gapTracker

@@ -28,8 +28,11 @@ type fetchCall struct {
 	state  *catalog.State
 	// version is that of the request.
 	version int16
-	// borrowedBuffers is that of the connection.
+	// borrowedBuffers and readAheads are those of the connection.
 	borrowedBuffers *[]*[]byte
+	readAheads      *readAheadTable
+	// nextReads continues some of the partitions whose next records are in the store.
+	nextReads []node.LogRead
 	// reads continues each partition after the records in the element of responses with the same index.
 	reads     []node.LogRead
 	responses []*kmsg.FetchResponseTopicPartition
@@ -49,7 +52,8 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 		return response
 	}
 	fetch := &fetchCall{
-		server: s, node: sender.node, state: s.config.Cluster.Catalog(), version: request.Version, borrowedBuffers: sender.borrowedBuffers,
+		server: s, node: sender.node, state: s.config.Cluster.Catalog(), version: request.Version,
+		borrowedBuffers: sender.borrowedBuffers, readAheads: sender.readAheads,
 	}
 	defer func() { s.config.Gateway.ChargeResponse(-fetch.sizeBytes) }()
 	for _, topic := range request.Topics {
@@ -65,6 +69,7 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 			<-waitContext.Done() // An immediate, empty response would be requested again at once.
 		}
 		if fetch.isFinal || fetch.sizeBytes >= min(int(request.MinBytes), fetch.maxBytes) || waitContext.Err() != nil {
+			fetch.startReadAheads(ctx)
 			return response
 		}
 		sender.node.WaitForAnyOffset(waitContext, fetch.reads)

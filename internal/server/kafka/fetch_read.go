@@ -36,6 +36,8 @@ type partitionRead struct {
 	reservedBytes int
 	// buffer is from weirv1.BufferPool, or nil.
 	buffer *[]byte
+	// ahead, unless it is nil, may already have the records.
+	ahead  *readAhead
 	result node.ReadResult
 	err    error
 }
@@ -80,6 +82,7 @@ func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget
 		}
 		if read.grantedBytes > 0 && read.view.NeedsDisk(f.reads[index].From) {
 			read.reservedBytes = read.grantedBytes
+			read.ahead = f.takeReadAhead(read)
 			runningCount++
 			group.Go(func() { read.run(ctx) })
 		} else {
@@ -106,7 +109,11 @@ func (r *partitionRead) run(ctx context.Context) {
 	if r.err != nil {
 		return
 	}
-	result, err := f.node.ReadBatches(ctx, r.view, selection.From, r.grantedBytes, func(stored *record.Batch) (needsMore bool) {
+	maxBytes := r.grantedBytes
+	if r.ahead != nil && r.adoptReadAhead(ctx) {
+		maxBytes = 0 // The read only checks the offset against the present range of the log.
+	}
+	result, err := f.node.ReadBatches(ctx, r.view, selection.From, maxBytes, func(stored *record.Batch) (needsMore bool) {
 		needsMore, r.err = r.addBatch(ctx, stored)
 		return needsMore && r.err == nil
 	})
@@ -185,6 +192,9 @@ func (f *fetchCall) completeRead(ctx context.Context, read *partitionRead) (hasB
 		f.server.config.Gateway.ChargeResponse(addedBytes)
 		selection.MaxBytes -= addedBytes
 		selection.From = read.encoder.NextOffset
+		if selection.From < read.view.AppliedOffset && len(f.nextReads) < maxReadAheads {
+			f.nextReads = append(f.nextReads, node.LogRead{Log: selection.Log, From: selection.From, MaxBytes: read.grantedBytes})
+		}
 	}
 	f.isFinal = f.isFinal || selection.From < result.EndOffset
 	return hasBudget

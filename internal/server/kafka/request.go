@@ -39,9 +39,10 @@ type call struct {
 	socket          server.Socket
 	// node is the local node, and not nil.
 	node *node.Node
-	// leaderSearch and borrowedBuffers belong to the connection's writer.
+	// leaderSearch, borrowedBuffers and readAheads belong to the connection's writer.
 	leaderSearch    *leaderSearch
 	borrowedBuffers *[]*[]byte
+	readAheads      *readAheadTable
 }
 
 // getMaxProduceBytes returns how much of a Produce request the node keeps. See produceTrimmer.
@@ -102,6 +103,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	}
 	sender.age = c.newRequestAge()
 	sender.borrowedBuffers = &c.borrowedBuffers
+	sender.readAheads = &c.readAheads
 	sender.queuedExchanges = c.exchanges
 	sender.clientID = string(clientID)
 	sender.mayBeLibrdkafka = c.mayBeLibrdkafka
