@@ -52,7 +52,7 @@ Between 38,000 and 54,000 records/s from franz-go, the listener takes 11% of a n
 
 ## Final runs, on 6b9cf27
 
-docs/kafka.md adds up three series for each client.
+[The figures](#figures-of-6b9cf27) add up three series for each client.
 
 1. Three rounds of freeze, kill and slow disk. The slow disks caused misses. The topic had a retention of 120 s, which is less than the run and its reading
    took, and the reader did not find 65,509 acknowledged records of Java and 24,106 of librdkafka.
@@ -70,3 +70,49 @@ the generator of 17e9500. In its third round without flush, the fixed assignment
 - The five tests of errors in `test/virtual/kafka`, consumer groups included, pass against Kafka 4.1 too. The test of sequences sends a gap twice.
 - 1.1 million inputs to `FuzzRequest` and 2.8 million to `FuzzParse` found nothing.
 - The seeded histories include Kafka's Produce, Fetch and ListOffsets. With a ListOffsets that is not linearizable, 8 of 8 seeds fail.
+
+## Figures of 6b9cf27
+
+These figures are for commit 6b9cf27 and Kafka 4.1, on six two-core VMs with one of 8 cores for the producers. The network is tunnelled,
+and speed varies between runs. The load is open loop, with TLS, 1 KiB records and Zipf 0.8.
+
+### Deadlines under faults
+
+Four Java or 20 librdkafka producers, with the [documented settings](../docs/kafka.md#meet-a-2-s-deadline), write to 2,000 partitions. A fault hits one node for 5 s in every 12. A cell has the
+records that failed or took over 2 s. weir's also have the slowest record.
+
+| weir at 40,000/s | Faults, of 480,000 records each | Java | librdkafka |
+|---|---|---|---|
+| Kill | 7 | 0; 0.5 s | 0; 1.8 s |
+| Freeze | 7 | 0; 1.4 s | 2; 2.1 s |
+| Fsyncs of 500 ms | 3 | 0; 0.5 s | 0; 1.5 s |
+| The same, 7 s after another node's restart | 6 | 56,395, all in one fault | 22,784, in four faults; 6.1 s |
+
+A restarted node catches up in 6 to 13 s at this rate. Until then, the logs that it shares with the slow node have no fast majority.
+
+| Kafka without flush, one run each | Java, 4,000/s | Java, 40,000/s | librdkafka, 4,000/s | librdkafka, 40,000/s |
+|---|---|---|---|---|
+| No fault | 0 | 28% | 8% | 47% |
+| Kill | 7% | 50% | 6% | 46%* |
+| Freeze | 9% | 54% | 23% | 64%* |
+| A disk limited to 10 operations and 1 MiB per second for 25 s | 0 | Not run | 4% | Not run |
+
+Kafka ran on other machines of the same size, with `broker.session.timeout.ms=1500`. The producers' settings were tuned for weir, and the runs
+marked * had timeouts of 750 ms and `linger.ms=300`.
+
+### Highest rate within a p99 of 50 ms
+
+```sh
+weir bench --protocol kafka --logs 200 --five-replica-share 0.2 --publisher-clients 10 \
+  --kafka-linger 15ms --steps 8000:3s,8000:4s,10000:4s,12500:4s --verify
+```
+
+The steps last 4 s and continue upward by 25% for weir and 30 to 50% for Kafka. Each figure is one run, in records per second. The systems took turns on
+the same machines, and Kafka had its [best settings](kafka-peer.md) and 80 to 100 s of warm-up.
+
+| franz-go producer | weir | Kafka without flush | Kafka with a flush per write |
+|---|---|---|---|
+| Idempotent, linger 15 ms | 59,600; 47,700; 59,600 | Below 3,000; 3,380; 5,060 | Below 400 |
+| One request in flight, linger 8 ms | 59,600; 59,600; 47,700 | Below 3,000; 2,250; 7,590 | 900; 600 |
+
+Kafka's p99 stays near the bound over a wide range: without flush, it reached 17,100/s within 100 ms, where weir reached 93,100/s.

@@ -99,3 +99,19 @@ records of 600,000 that failed or took over 2 s, and the slowest if there were n
 
 In every librdkafka run that finished, the logs grew by exactly the records sent. In the one that did not, a survivor judged its own network
 degraded, and all 2,000 leaders ended on one node. [kafka-deadlines.md](kafka-deadlines.md) has the cause of Java's misses.
+
+## What an isolated or busy node tells clients
+
+A node that reaches no majority and knows no leader of the requested partitions closes the connection instead of answering Metadata, so that the
+client asks another node. Any other node that knows none of the leaders, and suspects the majority of a partition's voters, answers once
+with those voters among the brokers, and closes the connection if the request is repeated.
+
+A node that reaches no majority and knows no leader at all resets the connection at version 2 of ApiVersions, so that KafkaJS tries the next of its `brokers`.
+
+A node that is cut off from half of the cluster also closes the connection of a client such as librdkafka for which it knows no coordinator.
+To a new KafkaJS client, it lists only the other brokers instead, and omits the requested topics.
+
+Metadata omits a suspected node only once the leaders of the group logs have answered, for which it waits 250 ms, or 25 ms if the request names topics.
+
+A node that cannot check a token, or is at its limit of connections, answers SaslAuthenticate without an error and closes the connection at the next
+request, so that the client retries. Such a connection has no rights, and keeps the limits of one without a token.
