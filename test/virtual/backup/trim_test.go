@@ -26,8 +26,13 @@ func TestRequestedTrimWaitsForTheBackupAndLetsItsObjectsExpire(t *testing.T) {
 		trimLog := func(offset uint64) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
-			_, err := c.FindLeader("log").Admin.TrimLog(ctx, &weirv1.TrimLogRequest{Name: "log", BeforeOffset: offset})
-			return err
+			for {
+				// The controller moves leaders after the restores have added logs.
+				_, err := c.FindLeader("log").Admin.TrimLog(ctx, &weirv1.TrimLogRequest{Name: "log", BeforeOffset: offset})
+				if weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_LEADER {
+					return err
+				}
+			}
 		}
 		verifyBackup(t, c)
 		appendBatches(50)
