@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// evictionStepBytes is about the most that one log evicts before another's older segments have their turn.
-	evictionStepBytes = 64 << 20
+	// One log evicts a quarter of the excess, within these bounds, before another's older segments have their turn. Each step waits
+	// for a checkpoint of the log, so a fixed one could fall behind its writers.
+	minEvictionStepBytes, maxEvictionStepBytes = 64 << 20, 1 << 30
 	// missingRangeTimeout is how long a fill waits for the check that would spare it. After that, the node's fills use the
 	// other replicas for checkInterval.
 	missingRangeTimeout = 5 * time.Second
@@ -86,7 +87,9 @@ func (s *Service) evictHistory(ctx context.Context, _ *bucket.Bucket) (logErr er
 	for uploadedBytes > limitBytes && len(candidates) > 0 && ctx.Err() == nil {
 		oldest := candidates[len(candidates)-1]
 		candidates = candidates[:len(candidates)-1]
-		extent, isLocal, err := s.evictFirstSegments(ctx, local, oldest, min(uploadedBytes-limitBytes, evictionStepBytes))
+		excessBytes := uploadedBytes - limitBytes
+		stepBytes := min(max(excessBytes/4, minEvictionStepBytes), maxEvictionStepBytes, excessBytes)
+		extent, isLocal, err := s.evictFirstSegments(ctx, local, oldest, stepBytes)
 		if errors.Is(err, objectstore.ErrUnknown) || errors.Is(err, objectstore.ErrWrongStore) {
 			return err
 		} else if err != nil && !errors.Is(err, engine.ErrUnknownLog) && !errors.Is(err, engine.ErrStaleEviction) {

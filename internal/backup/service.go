@@ -77,6 +77,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
+		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
 		if s.tiering.policy.IsEnabled {
 			jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
 		}

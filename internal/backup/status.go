@@ -28,6 +28,7 @@ const (
 	jobCatalog
 	jobAudit
 	jobRepair
+	jobArchives
 	jobEviction
 	jobCollection
 	jobRestore
@@ -37,7 +38,7 @@ const (
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
 	"upload the end of a deleted log", "upload the catalog", "replace a lost object", "find the tail objects of damaged records",
-	"evict uploaded records", "delete old objects", "restore a replica",
+	"copy evicted records to an archive", "evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.

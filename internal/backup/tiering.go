@@ -103,21 +103,25 @@ func listUploadedHistories(ctx context.Context, local *node.Node, log ids.LogID)
 
 func (s *Service) locateOwnHistories(
 	ctx context.Context, log ids.LogID, histories []sequencer.UploadedHistory, firstOffset uint64,
-) (locations []objectsource.Location, err error) {
+) ([]objectsource.Location, error) {
 	target, err := s.getReadableBucket(ctx)
 	if err != nil {
 		return nil, err
 	}
+	own := slices.DeleteFunc(slices.Clone(histories), func(history sequencer.UploadedHistory) bool {
+		return isOrigin(s.member.Catalog().Log(log), history)
+	})
+	return createLocations(target, log, own, firstOffset), nil
+}
+
+func createLocations(target *bucket.Bucket, log ids.LogID, histories []sequencer.UploadedHistory, firstOffset uint64) (locations []objectsource.Location) {
 	for _, history := range histories {
-		if isOrigin(s.member.Catalog().Log(log), history) {
-			continue
-		}
 		locations = append(locations, objectsource.Location{
 			Bucket: target, Log: log, History: bucket.History{Generation: history.Generation, Nonce: history.Nonce},
 			EndByte: history.EndByte, EndOffset: history.EndOffset, FirstOffset: firstOffset,
 		})
 	}
-	return locations, nil
+	return locations
 }
 
 // getReadableBucket does not wait for the check of the store, which a full one would fail. Each object proves its own cluster.

@@ -122,7 +122,7 @@ func (n *Node) ForceSoleVoter(
 	if err := n.restartDamagedReplica(log); err != nil {
 		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
 	}
-	if err := n.salvageRecords(ctx, log, settings); err != nil {
+	if err := n.salvageRecords(ctx, log, settings, planned.LostPrefixEnd); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
 	offsets, err := n.FindStoredOffsets(log)
@@ -172,7 +172,7 @@ func (n *Node) saveRollbackExemption(ctx context.Context, log ids.LogID) {
 	}
 }
 
-func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catalog.Settings) error {
+func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catalog.Settings, lostPrefixEnd uint64) error {
 	statuses := n.ReplicaStatuses(log)
 	offsets, err := n.FindStoredOffsets(log)
 	if err != nil || len(statuses) == 0 {
@@ -186,6 +186,9 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	keyWindow := cmp.Or(settings.IdempotencyWindow, replica.DefaultKeyWindow)
 	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
 	if err != nil {
+		return err
+	}
+	if err := n.adoptUploadedPrefix(ctx, log, offsets, settings, lostPrefixEnd, &checkpoint); err != nil {
 		return err
 	}
 	if err := n.adoptKeyFiles(log, &checkpoint, status.LastIndex == 0); err != nil {

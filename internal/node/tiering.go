@@ -5,12 +5,19 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
+
+// prefixSearchTimeout leaves a forced recovery time to report a store that does not answer.
+const prefixSearchTimeout = 3 * time.Second
 
 // ObjectSource has the uploaded records of the node's logs.
 type ObjectSource interface {
@@ -19,6 +26,8 @@ type ObjectSource interface {
 	MayEvict(log ids.LogID) bool
 	// FetchDamagedFrames is a repair.Source. It may succeed only at a later call.
 	FetchDamagedFrames(ctx context.Context, log ids.LogID, from store.Position) (store.Chunk, error)
+	// FindUploadedPrefix finds the objects of any history of log that have its retained records and reach end.
+	FindUploadedPrefix(ctx context.Context, log ids.LogID, end store.Position) (sequencer.UploadedPrefix, error)
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
 }
@@ -63,4 +72,47 @@ func (n *Node) verifyEvictedRecords(ctx context.Context, log ids.LogID) error {
 		return fmt.Errorf("offsets %d to %d are only in the object store: %w", history.FirstOffset, history.Extent.Start.Offset-1, err)
 	}
 	return nil
+}
+
+// FindUnverifiedStart is StoredOffsets.FindUnverifiedStart for log, but returns 0 if the object store has the earlier records.
+func (n *Node) FindUnverifiedStart(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) uint64 {
+	if prefix, _ := n.findUploadedPrefix(ctx, log, offsets, settings); prefix != nil {
+		return 0
+	}
+	return offsets.FindUnverifiedStart(settings, time.Now())
+}
+
+// findUploadedPrefix returns nil, and no error, unless only an eviction can explain where the store of log begins.
+func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) (*sequencer.UploadedPrefix, error) {
+	if offsets.MissingEnd > 0 || offsets.FindUnverifiedStart(settings, time.Now()) == 0 || n.config.Objects == nil || !n.config.Objects.MayEvict(log) {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, prefixSearchTimeout)
+	defer cancel()
+	prefix, err := n.config.Objects.FindUploadedPrefix(ctx, log, offsets.Extent.Start)
+	if err != nil {
+		err = fmt.Errorf("find the records before offset %d in the object store: %w", offsets.Extent.Start.Offset, err)
+		n.config.Logger.Warn("cannot complete the stored records of a log for its recovery", "log", log, "error", err)
+		return nil, err
+	}
+	return &prefix, nil
+}
+
+// adoptUploadedPrefix adds the evicted records to salvaged, a checkpoint of log, unless the operator has accepted their loss.
+func (n *Node) adoptUploadedPrefix(
+	ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings, lostPrefixEnd uint64, salvaged *checkpoint.Checkpoint,
+) error {
+	if lostPrefixEnd >= offsets.Extent.Start.Offset {
+		return nil
+	}
+	prefix, err := n.findUploadedPrefix(ctx, log, offsets, settings)
+	if prefix == nil {
+		return err
+	}
+	state, err := sequencer.DecodeAppliedState(salvaged.Sequencer)
+	if err == nil {
+		state.KeepUploadedPrefix(*prefix, offsets.Trimmed, offsets.Extent.Start.Byte)
+		salvaged.Sequencer = state.Encode(nil)
+	}
+	return err
 }

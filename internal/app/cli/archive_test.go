@@ -232,3 +232,7 @@ func TestExportOfADataDirectoryChangesNoFile(t *testing.T) {
 		require.Equal(t, "content", string(content), "fileName=%s", fileName)
 	}
 }
+
+func (damagedTailSource) DescribeEvictedRecords(ids.LogID) (uint64, store.Position, []sequencer.UploadedHistory) {
+	return 0, store.Position{}, nil
+}

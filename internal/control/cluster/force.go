@@ -66,7 +66,7 @@ func (s *session) reportRecords(
 	response.IsSoleVoter = offsets.IsSoleVoter
 	// The system trims its own logs without a retention.
 	if entry := s.Catalog().Log(log); entry != nil && log != ids.CatalogLog && !catalog.IsInternalLog(entry.Name) {
-		response.UnverifiedFirstOffset = offsets.FindUnverifiedStart(entry.Settings, time.Now())
+		response.UnverifiedFirstOffset = s.node.FindUnverifiedStart(ctx, log, offsets, entry.Settings)
 	}
 	// A replica's state has trusted hashes, and the catalog needs no records.
 	if err == nil && offsets.Replica == 0 && log != ids.CatalogLog && !request.Repair {

@@ -2,7 +2,11 @@ package sequencer
 
 // This file says which objects have the records that a replica may evict. See journal/tiering.md.
 
-import "github.com/saltmarsh/weir/internal/core/raft"
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+)
 
 // UploadedHistory names the segment objects of one history, which have the log's retained stream up to a position. Beyond
 // it, those of a former history may be of another stream. The zero value names none.
@@ -70,15 +74,28 @@ func (s *logState) selectFirstUploads() Uploads {
 	return Uploads{}
 }
 
-// KeepUploadedPrefix makes s, a result of NewSalvagedState for a store that begins at stream byte startByte, retain the
-// records from firstOffset on that the objects of earlier have before that store. Without it, an eviction would become a trim.
-func (s *AppliedState) KeepUploadedPrefix(earlier *AppliedState, firstOffset, startByte uint64) {
-	uploaded := earlier.selectLongestUploads()
-	if firstOffset >= s.firstOffset || uploaded.EndByte < startByte || uploaded.EndOffset > s.end.offset {
+// UploadedPrefix describes the records before the store of a replica.
+type UploadedPrefix struct {
+	History UploadedHistory
+	// State is any state of that history from the end of the prefix on, which supplies its first offset and its gaps.
+	State *AppliedState
+}
+
+// DescribeUploadedPrefix returns what s knows of its objects.
+func (s *AppliedState) DescribeUploadedPrefix() UploadedPrefix {
+	return UploadedPrefix{History: s.selectLongestUploads(), State: s}
+}
+
+// KeepUploadedPrefix makes s, a result of NewSalvagedState for a store that begins at stream byte startByte, retain the records
+// of prefix from trimmedOffset on. Without it, an eviction would become a trim.
+func (s *AppliedState) KeepUploadedPrefix(prefix UploadedPrefix, trimmedOffset, startByte uint64) {
+	firstOffset := max(prefix.State.firstOffset, trimmedOffset)
+	if firstOffset >= s.firstOffset || prefix.History.EndByte < startByte || prefix.History.EndOffset > s.end.offset {
 		return
 	}
-	s.formerUploads = uploaded
-	s.firstOffset, s.firstBytes = s.history.gaps.Skip(firstOffset), min(earlier.firstBytes, s.firstBytes)
+	earlierGaps := slices.DeleteFunc(slices.Clone(prefix.State.history.gaps), func(gap Gap) bool { return gap.End > s.firstOffset })
+	s.formerUploads, s.history.gaps = prefix.History, s.history.gaps.Merge(earlierGaps)
+	s.firstOffset, s.firstBytes = s.history.gaps.Skip(firstOffset), min(prefix.State.firstBytes, s.firstBytes)
 }
 
 func appendUploadedHistory(data []byte, history *UploadedHistory) []byte {

@@ -51,7 +51,7 @@ func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow 
 		},
 	}
 	if replayed.Generation == source.Name().Generation && extent.Start.Byte <= replayed.Extent.Start.Byte {
-		state.Sequencer.KeepUploadedPrefix(replayed.Sequencer, replayed.GetFirstOffset(), extent.Start.Byte)
+		state.Sequencer.KeepUploadedPrefix(replayed.Sequencer.DescribeUploadedPrefix(), replayed.GetFirstOffset(), extent.Start.Byte)
 	}
 	if scanErr != nil && records.LastKey == (sequencer.Key{}) {
 		state.FirstKeyOffset = extent.End.Offset

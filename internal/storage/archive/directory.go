@@ -35,6 +35,7 @@ type Source interface {
 	ExtractRecords(log ids.LogID, destination *store.Directory) (
 		extents map[uint64]store.Extent, cursors map[string]uint64, gaps sequencer.Gaps, err error)
 	ListExtractedMissingRanges(log ids.LogID, extents map[uint64]store.Extent) map[uint64][]store.Extent
+	DescribeEvictedRecords(log ids.LogID) (firstOffset uint64, end store.Position, histories []sequencer.UploadedHistory)
 	MoveStores(log ids.LogID, destination string) error
 }
 
@@ -76,13 +77,15 @@ func (d *Directory) loadManifest(id string) (manifest Manifest) {
 	}
 	if err != nil {
 		manifest.Err = fmt.Errorf("load %s: %w", path, err)
+	} else if manifest.Evicted != nil {
+		manifest.Err = manifest.explainPendingCopy()
 	}
 	return manifest
 }
 
 func (d *Directory) saveManifest(id string, manifest Manifest) error {
 	switch {
-	case len(manifest.MissingRanges) > 0:
+	case len(manifest.MissingRanges) > 0 || manifest.Evicted != nil:
 		manifest.FormatVersion = manifestVersion
 	case !manifest.mayHaveRecords() || len(manifest.Cursors)+len(manifest.Gaps) == 0:
 		manifest.FormatVersion, manifest.Cursors, manifest.Gaps = 1, nil, nil
@@ -137,6 +140,9 @@ func (d *Directory) Create(origin Origin, source Source) error {
 	defer d.fileMutex.Unlock()
 	if !d.Contains(id) {
 		manifest, err := d.extractRecords(id, origin, source)
+		if err == nil {
+			err = d.addEvictedArchive(id, &manifest, source)
+		}
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// manifestVersion 2 adds Cursors, and 3 adds Gaps and MissingRanges.
+// manifestVersion 2 adds Cursors, and 3 adds Gaps, MissingRanges and Evicted.
 const manifestVersion = 3
 
 // Cause names the operation that removed a replica.
@@ -50,9 +50,11 @@ type Manifest struct {
 	Gaps sequencer.Gaps `json:"gaps,omitempty"`
 	// MissingRanges has the parts of Extents of which the replica had no copy. It is empty below cluster version 4.
 	MissingRanges map[uint64][]store.Extent `json:"missing_ranges,omitempty"`
+	// Evicted is set until the archive has those records. See evicted.go.
+	Evicted *EvictedRecords `json:"evicted,omitempty"`
 	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
 	Checksum uint32 `json:"checksum"`
-	// Err is why the file could not be loaded. All other fields are then zero.
+	// Err is why the file could not be loaded, in which case all other fields are zero, or describes Evicted.
 	Err error `json:"-"`
 }
 

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -53,6 +54,20 @@ func (e *Engine) GetLocalHistory(id ids.LogID) (LocalHistory, error) {
 	return LocalHistory{
 		FirstOffset: v.firstOffset, Extent: v.extent, UploadedByte: v.uploadedByte, Missing: v.store.ListMissingRanges(v.extent),
 	}, nil
+}
+
+// DescribeEvictedRecords returns the bounds of the records before the store of the closed log id, and the histories whose objects have
+// them. There is no history if it has evicted nothing, or has lost its checkpoint. It blocks on disk.
+func (e *Engine) DescribeEvictedRecords(id ids.LogID) (firstOffset uint64, end store.Position, histories []sequencer.UploadedHistory) {
+	state, err := e.loadDurableState(id)
+	if err != nil || state.Extent.Start.Offset <= state.GetFirstOffset() {
+		return 0, end, nil
+	}
+	end = state.Extent.Start
+	if replayed, err := e.replayClosedLog(id); err == nil {
+		state = replayed
+	}
+	return state.GetFirstOffset(), end, state.Sequencer.ListUploadedHistories()
 }
 
 // FindRetainedSegment returns the bounds of the local segment that has streamByte, without the frames that retention has removed.

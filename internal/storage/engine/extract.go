@@ -26,7 +26,8 @@ const (
 func (e *Engine) FindReplayedOffset(id ids.LogID) (uint64, error) {
 	state, err := e.replayOpenLog(id)
 	if errors.Is(err, ErrUnknownLog) {
-		return e.replayClosedLog(id)
+		state, err := e.replayClosedLog(id)
+		return state.Extent.End.Offset, err
 	}
 	return state.Extent.End.Offset, err
 }
@@ -47,18 +48,18 @@ func (e *Engine) replayOpenLog(id ids.LogID) (state apply.State, err error) {
 	return state, err
 }
 
-func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
+func (e *Engine) replayClosedLog(id ids.LogID) (apply.State, error) {
 	state, err := e.loadDurableState(id)
 	if err != nil {
-		return 0, err
+		return apply.State{}, err
 	}
 	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.Generation}, state.Extent, state.FirstFrameHash)
 	if err != nil {
-		return 0, err
+		return apply.State{}, err
 	}
 	defer primary.Close()
 	err = e.replayEntries(id, &state, e.loadReadableKeys(&state, primary), nil)
-	return state.Extent.End.Offset, err
+	return state, err
 }
 
 // ExtractRecords closes log id, whose replica has stopped, and writes the records of its WAL entries, committed or

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -36,12 +35,6 @@ func (e *Engine) ListExtractedMissingRanges(id ids.LogID, extents map[uint64]sto
 	for generation := range e.directory.ListStores(id) {
 		if missing := e.directory.ListMissingRanges(store.Name{Log: id, Generation: generation}, extents[generation]); len(missing) > 0 {
 			ranges[generation] = missing
-		}
-	}
-	// An empty range keeps the archive from taking an evicted prefix for a trim.
-	if state, err := e.loadDurableState(id); err == nil && state.Extent.Start.Offset > state.GetFirstOffset() {
-		if extent, found := extents[state.Generation]; found {
-			ranges[state.Generation] = slices.Insert(ranges[state.Generation], 0, store.Extent{Start: extent.Start, End: extent.Start})
 		}
 	}
 	return ranges
@@ -86,22 +79,10 @@ func (p Prefix) CopyTo(destination *store.Directory) error {
 
 func (p Prefix) copyExtent(destination *store.Directory, generation uint64, extent store.Extent) error {
 	name := store.Name{Log: p.source.Name().Log, Generation: generation}
-	copied, err := destination.Open(name, store.Extent{Start: extent.Start, End: extent.Start})
-	if err != nil {
-		return err
-	}
-	defer copied.Close()
 	buffer := make([]byte, copyChunkBytes)
-	for from := extent.Start; from != extent.End; {
-		chunk, err := p.source.Export(from, extent.End, buffer)
-		if err == nil {
-			from, err = copied.Write(chunk)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return copied.Sync()
+	return destination.CopyExtent(name, extent, func(from store.Position) (store.Chunk, error) {
+		return p.source.Export(from, extent.End, buffer)
+	})
 }
 
 // DropMissingHistory durably makes the open log id begin after its last missing range, as if retention had removed the earlier

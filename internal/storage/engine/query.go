@@ -13,6 +13,9 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
+// maxLookupSegments ends one part of a lookup, so that its caller checks the deadline and lets other reads run.
+const maxLookupSegments = 2048
+
 // RunQuery answers q from the retained, applied records, or the part of q up to the first range that the replica lacks. It
 // blocks on disk, and fails like Read.
 func (e *Engine) RunQuery(ctx context.Context, id ids.LogID, q query.Query) (answer query.Answer, err error) {
@@ -83,9 +86,9 @@ func (v *view) lookUpKey(q query.Query) (query.Answer, error) {
 	selection := store.Query{
 		From: max(q.From, v.firstOffset, local.Start.Offset), Until: q.Until, MaxRecords: q.MaxRecords, MaxBytes: q.MaxBytes,
 	}
-	records, err := v.store.LookupKey(q.Key, selection, local.End)
-	answer := query.Answer{Offset: selection.From, Records: records}
-	if len(records) > 0 && selection.From > q.From {
+	records, searchedOffset, err := v.store.LookupKeyInPart(q.Key, selection, local.End, maxLookupSegments)
+	answer := query.Answer{Offset: max(searchedOffset, selection.From), Records: records}
+	if len(records) > 0 && answer.Offset > q.From {
 		// MaxBytes may have excluded the next match, which the search of earlier ranges must not pass.
 		answer.Offset = records[len(records)-1].Offset
 	}

@@ -3,7 +3,7 @@ package store
 import "math"
 
 // maxEvictedSegments bounds the files that one eviction removes.
-const maxEvictedSegments = 1024
+const maxEvictedSegments = 1 << 15
 
 // FindEvictionEnd returns the end of the closed segments from start on that have about sizeBytes, and pass neither limit.Byte
 // nor limit.Offset. They are either all local, or one missing range. It returns start if there is none.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -155,32 +156,38 @@ func (k *keySearch) addParts(parts []runPart) (err error) {
 
 // LookupKey returns the records below limit that have key, newest first.
 func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Stored, error) {
+	records, _, err := s.LookupKeyInPart(key, query, limit, math.MaxInt)
+	return records, err
+}
+
+// LookupKeyInPart is LookupKey for about the last maxSegments. Unless the result is full, it covers the offsets from searchedOffset on.
+func (s *Store) LookupKeyInPart(key []byte, query Query, limit Position, maxSegments int) (_ []record.Stored, searchedOffset uint64, _ error) {
 	if len(key) == 0 || query.Until <= query.From {
-		return nil, nil
+		return nil, query.From, nil
 	}
 	if query.Until < limit.Offset {
 		// Start at the end of the frame that holds the last selected offset.
 		start, err := s.SeekOffset(query.Until-1, limit)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for start.Offset < query.Until && err == nil {
 			start, err = s.findFrameEnd(start, limit)
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		limit = start
 	}
 	search := keySearch{collector: collector{Query: query}, store: s, key: key}
-	searchErr := s.visitSegments(query.From, limit, search.searchSegment)
+	searchedOffset, searchErr := search.searchSegments(limit, maxSegments)
 	// The pending frames may fill the result before the segment at which the search failed.
 	if err := search.readPending(); err != nil {
-		return nil, err
+		return nil, 0, err
 	} else if searchErr != nil && !search.isFull {
-		return nil, searchErr
+		return nil, 0, searchErr
 	}
-	return search.records, nil
+	return search.records, searchedOffset, nil
 }
 
 // loadKeys returns an index of v whose key entries include all that have keyHash.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/manifest"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -290,4 +291,24 @@ func TestKeyFilterSavesTheReadOfABucket(t *testing.T) {
 		}
 	}
 	require.Less(t, errorCount, 15)
+}
+
+func TestLookupInPartsEqualsTheWholeLookup(t *testing.T) {
+	_, _, s := createHistory(t)
+	end := s.Extent().End
+	for keyIndex := range 40 {
+		query := Query{Until: end.Offset, MaxRecords: math.MaxInt32, MaxBytes: math.MaxInt32}
+		expected, err := s.LookupKey(getTestKey(keyIndex), query, end)
+		require.NoError(t, err)
+		var actual []record.Stored
+		partCount := 0
+		for ; query.Until > 0; partCount++ {
+			found, searchedOffset, err := s.LookupKeyInPart(getTestKey(keyIndex), query, end, 7)
+			require.NoError(t, err)
+			require.Less(t, searchedOffset, query.Until)
+			actual, query.Until = append(actual, found...), searchedOffset
+		}
+		require.Equal(t, expected, actual)
+		require.Greater(t, partCount, 2)
+	}
 }

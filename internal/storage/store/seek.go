@@ -241,12 +241,9 @@ func (s *Store) CheckPosition(position Position) error {
 // first, until it returns false. That includes missing ranges.
 func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(view) (bool, error)) error {
 	for end := limit; end.Offset > firstOffset; {
-		v, err := s.findView(limit, func(p Position) bool { return p.Byte >= end.Byte })
+		v, err := s.findPreviousView(limit, end)
 		if err != nil {
 			return err
-		}
-		if v.start.Byte >= end.Byte {
-			return ErrTrimmed
 		}
 		if more, err := visit(v); !more || err != nil {
 			return s.explainError(err, v)
@@ -254,6 +251,15 @@ func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(vie
 		end = v.start
 	}
 	return nil
+}
+
+// findPreviousView returns the segment or missing range that has the last byte before end.
+func (s *Store) findPreviousView(limit, end Position) (view, error) {
+	v, err := s.findView(limit, func(p Position) bool { return p.Byte >= end.Byte })
+	if err == nil && v.start.Byte >= end.Byte {
+		err = ErrTrimmed
+	}
+	return v, err
 }
 
 // ScanAnnotations calls visit for the annotations of the frames from firstOffset to limit, newest first,

@@ -381,3 +381,79 @@ func TestRetentionReachesIntoEvictedRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestArchiveGetsTheEvictedRecordsThatARecoveryDrops(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 1)
+		survivor, majority := c.Nodes[0], c.Nodes[1:]
+		survivor.Stop()
+		time.Sleep(time.Second)
+		appendHistory(t, c, "log", 4)
+		expected := readRecords(t, c, "log")
+		time.Sleep(maxLoss)
+		for _, node := range majority {
+			require.Less(t, countSegmentFiles(node), 5)
+			node.Stop()
+		}
+		survivor.Start()
+		for _, name := range []string{"_catalog", "log"} {
+			time.Sleep(maxLoss)
+			_, err := survivor.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: name, Confirm: true})
+			require.NoError(t, err)
+		}
+		majority[0].Start()
+		time.Sleep(time.Minute)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
+
+		archived := map[uint64]string{}
+		status, err := majority[0].Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		for _, archive := range status.Status.Archives {
+			request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}
+			for archive.Log == "log" && request.From < archive.NextOffset {
+				page, err := majority[0].Admin.ReadArchive(t.Context(), request)
+				require.NoError(t, err)
+				for _, record := range page.Records {
+					archived[record.Offset], request.From = string(record.Value), record.Offset+1
+				}
+			}
+		}
+		require.Len(t, archived, len(expected)-roundRecordCount)
+		for _, record := range expected[roundRecordCount:] {
+			require.Equal(t, string(record.Value), archived[record.Offset])
+		}
+	})
+}
+
+func TestRecoveryWithoutAWALKeepsEvictedRecords(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 4)
+		expected := readRecords(t, c, "log")
+		waitForEviction(t, c, "log", expected[150].Offset)
+		node := c.FindLeader("log")
+		node.Stop()
+		for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
+			if strings.Contains(path, "/wal/") {
+				require.NoError(t, node.Disk.RemoveFile(path))
+			}
+		}
+		node.Start()
+		time.Sleep(2 * maxLoss)
+
+		c.ObjectStore.SetFault(storetest.Hang)
+		request := &weirv1.RecoverLogRequest{Log: "log", Confirm: true}
+		_, err := c.Admin().RecoverLog(t.Context(), request)
+		require.ErrorContains(t, err, "lacks offsets")
+		c.ObjectStore.SetFault(storetest.Forward)
+		_, err = c.Admin().RecoverLog(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(2 * maxLoss)
+		c.Client = c.NewClient("later")
+		recovered := readRecords(t, c, "log")
+		require.Greater(t, len(recovered), 150)
+		require.Equal(t, expected[:len(recovered)], recovered)
+		verifyBackup(t, c)
+	})
+}

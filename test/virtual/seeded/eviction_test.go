@@ -51,12 +51,12 @@ func (s *scenario) isUploaded(log ids.LogID, offset uint64) bool {
 	return s.hasEvictions && containsOffset(s.listSegmentObjects(log), offset)
 }
 
-// findEvictedBeforeArchives returns whether an archive of log begins after an offset that a segment object still has. See
-// evicted-archive in docs/known-issues.md.
+// findEvictedBeforeArchives returns whether an archive of log begins after an offset that a segment object still has. A
+// replica that has lost its WAL does not know what it has evicted, and its export reports those offsets as missing.
 func (s *scenario) findEvictedBeforeArchives(log *logState) func(offset uint64) bool {
 	var evicted []segmentObject
 	for _, archive := range s.archives {
-		if !s.hasEvictions || archive.Log != log.name {
+		if !s.hasEvictions || !s.hasDamagedDisk || archive.Log != log.name {
 			continue
 		}
 		for _, object := range s.listSegmentObjects(ids.LogID(archive.LogId)) {

@@ -2,8 +2,10 @@ package seeded
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -79,6 +81,9 @@ func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.R
 func (s *scenario) exportArchive(ctx context.Context, archive *weirv1.Archive) error {
 	admin := s.members[0].Admin
 	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, IncludeUnverified: s.hasDamagedDisk}
+	if strings.Contains(archive.Error, "still only in the object store") {
+		return errors.New(archive.Error)
+	}
 	// The manifest of a deleted archive reappears with an error if it is damaged.
 	for archive.Error == "" {
 		page, err := admin.ReadArchive(ctx, request)

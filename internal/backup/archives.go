@@ -1,0 +1,45 @@
+package backup
+
+// This file completes the archives of replicas that had evicted records which a forced operation has removed from their log.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+func (s *Service) fillArchives(ctx context.Context, target *bucket.Bucket) (firstErr error) {
+	local := s.member.Node()
+	if local == nil {
+		return nil
+	}
+	for id, manifest := range local.Archives().ListManifests() {
+		if manifest.Evicted == nil {
+			continue
+		}
+		if err := s.fillArchive(ctx, local, target, id, &manifest); err != nil {
+			firstErr = cmp.Or(firstErr, fmt.Errorf("archive=%s: %w", id, err))
+		}
+	}
+	return firstErr
+}
+
+func (s *Service) fillArchive(ctx context.Context, local *node.Node, target *bucket.Bucket, id string, manifest *archive.Manifest) error {
+	locations := createLocations(target, manifest.Log, manifest.Evicted.Histories, manifest.SharedOffset)
+	start, err := s.tiering.FindRetainedStart(ctx, locations)
+	if err != nil {
+		return err
+	}
+	if sizeBytes, freeBytes := manifest.Evicted.End.Byte-start.Byte, local.GetDiskFreeBytes(); sizeBytes > freeBytes/4 {
+		return fmt.Errorf("its %d bytes exceed a quarter of the free %d; run 'weir restore --log %s --as NAME --to-time TIME' instead, and delete it",
+			sizeBytes, freeBytes, manifest.LogName)
+	}
+	return local.Archives().FillEvicted(id, start, func(from store.Position) (store.Chunk, error) {
+		return s.tiering.ReadChunkFrom(ctx, locations, from)
+	})
+}
