@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -81,28 +82,43 @@ type submission struct {
 // SubmitAppends proposes appends, those of one log in order. It never blocks and keeps no reference to appends.
 func (set *Set) SubmitAppends(appends []Append, sink AppendSink) {
 	owner := &submission{sink: sink, startTime: set.now()}
-	var groups [maxShards][submitChunkSize]*Append
-	var counts [maxShards]int
-	for i := range appends {
-		index := set.findShardIndex(appends[i].Log)
-		groups[index][counts[index]] = &appends[i]
-		counts[index]++
-		if counts[index] == submitChunkSize {
-			set.shards[index].submitAppends(groups[index][:], owner)
-			counts[index] = 0
-		}
-	}
+	chunk := submitChunkPool.Get().(*submitChunk)
 	for index, s := range set.shards {
-		if counts[index] > 0 {
-			s.submitAppends(groups[index][:counts[index]], owner)
+		for i := range appends {
+			if set.findShardIndex(appends[i].Log) == index {
+				chunk.requests = append(chunk.requests, &appends[i])
+			}
+			if len(chunk.requests) == submitChunkSize || (i == len(appends)-1 && len(chunk.requests) > 0) {
+				s.submitAppends(chunk, owner)
+				chunk.reset()
+			}
 		}
 	}
+	submitChunkPool.Put(chunk)
 	set.loop.runForProposals()
+}
+
+// submitChunk holds up to submitChunkSize appends for one shard. On the stack of each of hundreds of connections, its
+// arrays would take 15 KB that are never in the CPU's cache.
+type submitChunk struct {
+	requests  []*Append
+	offers    []admission.Request
+	decisions []admission.Decision
+	proposals []proposal
+}
+
+var submitChunkPool = sync.Pool{New: func() any { return new(submitChunk) }}
+
+func (c *submitChunk) reset() {
+	clear(c.requests)
+	clear(c.proposals)
+	*c = submitChunk{requests: c.requests[:0], offers: c.offers[:0], decisions: c.decisions[:0], proposals: c.proposals[:0]}
 }
 
 // submitAppends runs on the submitter's goroutine. It encodes only what is admitted,
 // so that a refusal costs a small part of an append.
-func (s *shard) submitAppends(requests []*Append, owner *submission) {
+func (s *shard) submitAppends(chunk *submitChunk, owner *submission) {
+	requests := chunk.requests
 	var failures []AppendResult
 	addFailure := func(requestID uint64, err error) {
 		if failures == nil {
@@ -111,14 +127,13 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
 	}
 	s.set.loop.load.recordAppends(requests)
-	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
-		offers = append(offers, admission.Request{
+		chunk.offers = append(chunk.offers, admission.Request{
 			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(), Origin: request.Origin,
 		})
 	}
-	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize),
-		offers...)
+	chunk.decisions = s.set.services.Admission.Admit(owner.startTime, chunk.decisions, chunk.offers...)
+	decisions := chunk.decisions
 	var refusal error
 	for i, request := range requests {
 		if !decisions[i].IsAdmitted && request.Origin.ExceedsRateLimit {
@@ -134,7 +149,6 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		s.set.services.Metrics.AppendsBusy.Add(float64(len(failures)))
 	}
 
-	proposals := make([]proposal, 0, submitChunkSize)
 	for i, request := range requests {
 		if !decisions[i].IsAdmitted {
 			continue
@@ -154,7 +168,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		if !request.TimeoutStart.IsZero() {
 			timeoutStart = request.TimeoutStart.Sub(s.set.config.StartTime)
 		}
-		proposals = append(proposals, proposal{
+		chunk.proposals = append(chunk.proposals, proposal{
 			log: request.Log, data: data, legacyKey: sequencer.HashLegacyKey(request.IdempotencyKey),
 			timing: replica.Timing{
 				SendTime: sendTime, Deadline: timeoutStart + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
@@ -163,7 +177,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			token: replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
 		})
 	}
-	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
+	if proposals := chunk.proposals; len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
 		for i := range proposals {
 			addFailure(proposals[i].token.ID, ErrClosed)
 		}
@@ -280,8 +294,7 @@ func (set *Set) Append(ctx context.Context, request Append) (AppendResult, error
 	}
 	request.Timeout = max(set.computeDeadline(ctx)-set.now(), 1)
 	sink := make(resultChannel, 1)
-	set.findShard(request.Log).submitAppends([]*Append{&request}, &submission{sink: sink, startTime: set.now()})
-	set.loop.runForProposals()
+	set.SubmitAppends([]Append{request}, sink)
 	return sink.waitForResult(ctx)
 }
 
