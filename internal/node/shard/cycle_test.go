@@ -37,3 +37,28 @@ func TestOnlyOverdueTimersCauseAnIterationOfTheirOwn(t *testing.T) {
 	require.Equal(t, now+maxBackgroundDelay, clock.computeDeadline(now, never, never, never), "inputs rely on that iteration")
 	require.Equal(t, now, clock.computeDeadline(now, now, never, never))
 }
+
+func TestTimersWaitForTheAnsweringCycleForOnePeriodAtMost(t *testing.T) {
+	const never = time.Hour
+	clock := newCycleClock(time.Now())
+	defer clock.alarm.Close()
+	now := time.Second
+	runIteration := func(phase cyclePhase, period time.Duration) (isTimerDue bool) {
+		now += time.Millisecond
+		if phase != betweenCycles {
+			clock.duePhase = phase
+			clock.dueTime.Store(int64(now))
+		}
+		clock.beginIteration(now, period, 0)
+		clock.endIteration()
+		require.LessOrEqual(t, clock.computeDeadline(now, now-testPeriod, never, never), now)
+		return clock.computeDeadline(now, now, never, never) <= now
+	}
+	require.False(t, runIteration(sendingCycle, testPeriod))
+	require.False(t, runIteration(writingCycle, testPeriod))
+	require.False(t, runIteration(betweenCycles, testPeriod))
+	require.True(t, runIteration(answeringCycle, testPeriod))
+	require.True(t, runIteration(betweenCycles, testPeriod))
+	require.False(t, runIteration(sendingCycle, testPeriod))
+	require.True(t, runIteration(betweenCycles, 0))
+}

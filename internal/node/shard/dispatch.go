@@ -131,19 +131,38 @@ func (s *shard) dispatchDurableWrites(durableSequence uint64) {
 		prefetch.Object(s.pendingWrites[count].hosted)
 	}
 	for _, write := range s.pendingWrites[:count] {
-		write.hosted.touch()
 		write.hosted.inputs.durableSequence = write.sequence
+		if write.isOfLeader && s.set.loop.cycle.phase == betweenCycles {
+			s.heldLeaders = append(s.heldLeaders, write.hosted)
+		} else {
+			write.hosted.touch()
+		}
 	}
 	remainingCount := copy(s.pendingWrites, s.pendingWrites[count:])
 	clear(s.pendingWrites[remainingCount:])
 	s.pendingWrites = s.pendingWrites[:remainingCount]
 }
 
+// dispatchHeldLeaders runs the leaders whose writes became durable before this cycle. The followers' responses come
+// later than that, so one run handles both, and the responses of this node's own followers leave sooner.
+func (s *shard) dispatchHeldLeaders() {
+	for _, hosted := range s.heldLeaders {
+		hosted.touch()
+	}
+	clear(s.heldLeaders)
+	s.heldLeaders = s.heldLeaders[:0]
+}
+
 // dispatchTimers gives the timers about half of an iteration. Many expire together, and appends must not wait for
 // all of them.
 func (s *shard) dispatchTimers() {
-	for range max(minTicksPerIteration, len(s.dirty)) {
-		hosted := s.timers.popDue(s.now)
+	cycle := s.set.loop.cycle
+	count := max(minTicksPerIteration, len(s.dirty))
+	if cycle.phase == betweenCycles && cycle.timerDelay == 0 {
+		count = max(count, minTicksBetweenPeriods)
+	}
+	for range count {
+		hosted := s.timers.popDue(s.now - cycle.timerDelay)
 		if hosted == nil {
 			return
 		}

@@ -212,6 +212,7 @@ func (l *eventLoop) iterate() bool {
 		l.runInSequence(shards)
 	}
 	l.progress.endIteration()
+	l.cycle.endIteration()
 
 	deadline := replica.NoDeadline
 	isStopped := true
@@ -220,10 +221,13 @@ func (l *eventLoop) iterate() bool {
 		deadline = min(deadline, s.timers.nextDeadline())
 		isStopped = isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
+		if len(s.heldLeaders) > 0 {
+			l.cycle.schedule(l.cycle.period)
+		}
 		l.load.entryCount += s.writtenEntryCount
 		s.writtenEntryCount = 0
 		if s.peerEvents.isPending() {
-			deadline = l.now
+			deadline = 0
 			l.pendingWork.Add(maxInlineWork + 1)
 		}
 	}

@@ -56,15 +56,18 @@ type shard struct {
 	writtenEntryCount int
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
-	latencies     *latencyWindow
-	acknowledged  outcomes.RateMeter
+	// heldLeaders have a durable write that waits for the next cycle.
+	heldLeaders  []*HostedReplica
+	latencies    *latencyWindow
+	acknowledged outcomes.RateMeter
 	// unreleased lists the completed appends of this iteration, which still hold their reservations.
 	unreleased []admission.Completion
 }
 
 type pendingWrite struct {
-	hosted   *HostedReplica
-	sequence uint64
+	hosted     *HostedReplica
+	sequence   uint64
+	isOfLeader bool
 }
 
 func newShard(set *Set, cacheBytes int64) *shard {
@@ -100,6 +103,9 @@ func (s *shard) processInputs(out *output) {
 		s.dispatchDurableWrites(batch.durableSequence)
 	}
 	s.dispatchInputs(batch)
+	if loop.cycle.phase != betweenCycles {
+		s.dispatchHeldLeaders()
+	}
 	s.dispatchTimers()
 	s.dispatchPeerEvents(batch.peerEvents)
 	s.runDirtyReplicas()
@@ -122,7 +128,8 @@ func (s *shard) trackWrite(hosted *HostedReplica) uint64 {
 	if hosted.lastWriteSequence != s.batchSequence {
 		hosted.lastWriteSequence = s.batchSequence
 		s.batchReplicaCount++
-		s.pendingWrites = append(s.pendingWrites, pendingWrite{hosted, s.batchSequence})
+		isOfLeader := hosted.replica != nil && hosted.replica.Core().Role() == raft.RoleLeader
+		s.pendingWrites = append(s.pendingWrites, pendingWrite{hosted, s.batchSequence, isOfLeader})
 	}
 	return s.batchSequence
 }

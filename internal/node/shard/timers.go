@@ -14,6 +14,9 @@ const timerResolution = 4 * time.Millisecond
 // minTicksPerIteration is how many due timers a shard handles in an iteration that has few other inputs.
 const minTicksPerIteration = 8
 
+// minTicksBetweenPeriods replaces it while the appends wait for the next batch period anyway.
+const minTicksBetweenPeriods = 128
+
 const notScheduled = -1
 
 // timerQueue is a min-heap of the replicas that have a deadline.
