@@ -137,6 +137,9 @@ func (p *Pool) Backlog() raft.LogSize { return p.backlog.load() }
 // BacklogPercent returns Backlog as a percentage of the node's limit.
 func (p *Pool) BacklogPercent() int { return p.Backlog().PercentOf(p.limits.NodeBacklog) }
 
+// OrdinaryPercent returns Backlog as a percentage of what entries may take without the reserve.
+func (p *Pool) OrdinaryPercent() int { return p.Backlog().PercentOf(p.ordinaryLimit) }
+
 // ComputeBacklogSlack returns 1 while no replica holds over half of its backlog limit, and falls to 0 as one reaches
 // three quarters. The excesses of several replicas add up.
 func (p *Pool) ComputeBacklogSlack() float64 {

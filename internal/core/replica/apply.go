@@ -172,6 +172,10 @@ func (r *Replica) maybeRequestCheckpoint(now time.Duration) {
 		return
 	}
 	interval := r.pool.CheckpointInterval()
+	if r.mayImport() {
+		// The pool is full of unapplied entries, which no checkpoint frees.
+		interval = max(interval, r.limits.CheckpointInterval)
+	}
 	interval -= interval / 512 * time.Duration(a.checkpointJitter)
 	if r.credit.isStarved || r.recovery.request.TargetIndex > 0 {
 		interval = min(interval, starvedCheckpointInterval)
