@@ -7,6 +7,8 @@ const (
 	saturationDelay = 50 * time.Millisecond
 	// minShareFactor is the part of its minimum share that a class keeps while it yields.
 	minShareFactor = 0.1
+	// maxWriteDuration is about the longest that a group commit waits behind one write of Apply.
+	maxWriteDuration = 200 * time.Millisecond
 	// transferTimeConstant is that of the decay in transferMeter.
 	transferTimeConstant = 500 * time.Millisecond
 )
@@ -83,15 +85,18 @@ func (s *Scheduler) WALRate() float64 {
 	return s.transfer.computeRate()
 }
 
-// LimitWriteBytes lowers sizeBytes, the size of a write of Apply, to about what a group commit earns while Apply yields.
+// LimitWriteBytes lowers sizeBytes, the size of a write of Apply, to about what a group commit earns while Apply yields,
+// and otherwise to maxWriteDuration of the disk. A slow disk is not saturated between two bursts, and has large buffers then.
 func (s *Scheduler) LimitWriteBytes(sizeBytes uint64) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isYielding(Apply) {
+	limitBytes := s.transfer.computeRate() * maxWriteDuration.Seconds()
+	if s.isYielding(Apply) {
+		limitBytes = policies[Apply].minShare * s.computeShareFactor(Apply) * float64(s.commitBytes)
+	} else if limitBytes == 0 || limitBytes >= float64(sizeBytes) {
 		return sizeBytes
 	}
-	earnedBytes := policies[Apply].minShare * s.computeShareFactor(Apply) * float64(s.commitBytes)
-	return min(sizeBytes, (uint64(earnedBytes)/minRequestBytes+1)*minRequestBytes)
+	return min(sizeBytes, (uint64(limitBytes)/minRequestBytes+1)*minRequestBytes)
 }
 
 // computeTransferTime returns transferMeter.duration, which decays while no group commit runs.
