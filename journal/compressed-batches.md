@@ -101,7 +101,7 @@ Found and fixed:
 - **Decompression buffers grew with the cores.** `sync.Pool` keeps one for each processor, and nothing bounded the append streams. With `GOMAXPROCS=32` and that limit, reads took
   350 MB and refused appends 363 MB. With one free list and a bound, they take 203 and 179 MB.
 
-Open: slow-peer-link in [known issues](../docs/known-issues.md#hangs-and-crashes). It appeared when a needed voter with a limit of 150 KiB/s also fetched its history, and v0.3.0 stalls
+Found, and [fixed later](needed-replicas.md#a-slow-link-that-a-quorum-needs): slow-peer-link. It appeared when a needed voter with a limit of 150 KiB/s also fetched its history, and v0.3.0 stalls
 likewise at 40 KiB/s. `weir fault --network-rate` aggravates it: it delays a whole read of 95 KB, so the peer replaces the connection. Smaller reads did not restore the goodput.
 
 Not reached: a leader that lacks history. The voters with a tail either did not stay leader, or had fetched their history before the reads.

@@ -167,6 +167,8 @@ func (h *host) WallClock() int64 { return int64(time.Hour + h.now + h.node.wallC
 
 func (h *host) GetDistance(ids.NodeID) time.Duration { return 0 }
 
+func (h *host) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
+
 func (h *host) GetHealth(id ids.NodeID) health.Report {
 	peer := h.nodes[id-1]
 	report := peer.getHealth()

@@ -16,6 +16,9 @@ import (
 )
 
 const (
+	// MaxReconnectDelay covers maxBackoff, its jitter and a connection within a region.
+	MaxReconnectDelay = 400 * time.Millisecond
+	maxBackoff        = 300 * time.Millisecond
 	// maxResponseBytes admits the catalog of a million logs.
 	maxResponseBytes = 256 << 20
 	// A fixed flow-control window turns off gRPC's bandwidth probing, which adds a ping to most forwarded calls.
@@ -45,7 +48,7 @@ func NewPool(header credentials.PerRPCCredentials, options []grpc.DialOption) *P
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{
-				BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond,
+				BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxBackoff,
 			},
 			MinConnectTimeout: 3 * time.Second,
 		}),

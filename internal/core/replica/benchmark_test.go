@@ -80,6 +80,8 @@ func (m *benchmarkMember) Now() time.Duration {
 
 func (m *benchmarkMember) WallClock() int64                     { return int64(m.Now()) }
 func (m *benchmarkMember) GetDistance(ids.NodeID) time.Duration { return 0 }
+
+func (m *benchmarkMember) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
 func (m *benchmarkMember) GetHealth(ids.NodeID) health.Report   { return health.Report{} }
 func (m *benchmarkMember) IsCongested(ids.NodeID, bool) bool    { return false }
 func (m *benchmarkMember) WriteEntries([]raft.Entry) uint64     { return m.trackWrite() }

@@ -63,8 +63,13 @@ func (h *coreHost) IsStalled(node ids.NodeID) bool {
 
 func (h *coreHost) IsDiskFull(node ids.NodeID) bool { return h.host.GetHealth(node).IsDiskFull }
 
+// QueueDelay includes a slow link only once a peer is lost. Until then, a peer behind one had better count as unresponsive.
 func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
-	return h.host.GetHealth(node).QueueDelay
+	delay := h.host.GetHealth(node).QueueDelay
+	if len(h.suspectedNodes) > 0 {
+		delay = max(delay, h.host.GetLinkDelay(node))
+	}
+	return delay
 }
 
 func (h *coreHost) GetDistance(node ids.NodeID) time.Duration { return h.host.GetDistance(node) }

@@ -30,6 +30,8 @@ type Host interface {
 	GetHealth(node ids.NodeID) health.Report
 	// GetDistance is that of raft.Host.
 	GetDistance(node ids.NodeID) time.Duration
+	// GetLinkDelay returns how long messages wait behind entries on a slow link to or from node, or 0.
+	GetLinkDelay(node ids.NodeID) time.Duration
 
 	// Send delivers message to message.To, or loses it and later causes OnLinkReset on both ends.
 	Send(message *raft.Message)

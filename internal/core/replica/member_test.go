@@ -119,6 +119,8 @@ func (m *testMember) IsCongested(ids.NodeID, bool) bool { return false }
 
 func (m *testMember) GetDistance(ids.NodeID) time.Duration { return 0 }
 
+func (m *testMember) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
+
 func (m *testMember) GetHealth(node ids.NodeID) health.Report {
 	return m.cluster.getHealth(m.cluster.getNode(node))
 }

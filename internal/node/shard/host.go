@@ -97,6 +97,11 @@ func (h *HostedReplica) GetDistance(node ids.NodeID) time.Duration {
 	return h.shard.set.services.GetPeerStatus(node).Distance
 }
 
+// GetLinkDelay implements replica.Host.
+func (h *HostedReplica) GetLinkDelay(node ids.NodeID) time.Duration {
+	return h.shard.set.services.GetPeerStatus(node).LinkDelay
+}
+
 func (h *HostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
 
 func (h *HostedReplica) IsCongested(node ids.NodeID, isCatchUp bool) bool {

@@ -32,6 +32,8 @@ type PeerStatus struct {
 	BootEpoch uint64
 	// Distance is the lowest round trip to the peer, or 0 before the first.
 	Distance time.Duration
+	// LinkDelay is how long the probes have been waiting behind data that still flows. It is 0 below Timing.SuspectTimeout.
+	LinkDelay time.Duration
 }
 
 // IsSuspected reports whether the peer is believed to be unusable.
@@ -120,6 +122,11 @@ func (d *detector) updateStatuses(local health.Report) (changed []ids.NodeID) {
 		p.status.Cause = d.findNetworkCause(p, &local)
 		if p.status.Cause == CauseNone {
 			p.status.Cause = d.findStallCause(p, local)
+		}
+		p.status.LinkDelay = 0
+		if delay := d.runningTime - p.probeEcho.changedAt; p.probeEcho.value != 0 && !p.status.IsSuspected() &&
+			delay >= d.timing.SuspectTimeout+p.status.Distance {
+			p.status.LinkDelay = delay
 		}
 		p.status.Alive = !p.status.IsSuspected() &&
 			(previous.IsSuspected() || p.echoed[transport.LaneControl].value != 0)

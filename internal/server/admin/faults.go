@@ -10,8 +10,10 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/rpc"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // exitDelay lets the response to InjectPowerLoss leave the process.
@@ -44,7 +46,9 @@ func queryNamedNode[Request, Response any](ctx context.Context, s *Service, name
 		return nil, cluster.ConvertError(err)
 	}
 	// Another node at the recorded address would forward the request to itself for ever.
-	if !s.cluster.ProbeNodes(ctx, []ids.NodeID{target.ID}, 2*reportTimeout)[target.ID] {
+	isAnswering := func() bool { return s.cluster.ProbeNodes(ctx, []ids.NodeID{target.ID}, 2*reportTimeout)[target.ID] }
+	// The connection to a node that has just restarted fails at once until its next attempt.
+	if !isAnswering() && (!timer.Wait(ctx, rpc.MaxReconnectDelay) || !isAnswering()) {
 		return nil, cluster.ConvertError(fmt.Errorf("%w: node %s does not answer at %s",
 			catalog.ErrPrecondition, name, target.Address))
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -22,6 +21,6 @@ func TestLargeAppendCommitsOverTheSlowLinkOfANeededFollower(t *testing.T) {
 		setLinks(c, leader, followers[1], network.Conditions{BytesPerSecond: linkBytesPerSecond})
 		publisher := c.NewClient(virtual.ClientHost, client.WithAppendTimeout(5*valueBytes/linkBytesPerSecond*time.Second))
 		_, err := publisher.Append(t.Context(), testLog, client.Record{Value: make([]byte, valueBytes)})
-		knownbug.ExpectFailure(t, "slow-peer-link", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
