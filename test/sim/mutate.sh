@@ -82,7 +82,7 @@ check_mutation 'follower ignores its credit' raft/follower.go '!credit.Covers(Lo
 check_mutation 'credit exceeds the backlog limit' credit/account.go \
 	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(raft.LogSize{})'
 check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Compact(a.checkpointIndex)' 'r.core.Compact(a.appliedIndex)'
-check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
+check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout, Leader' 'Code: CodeBusy, Leader'
 check_mutation 'upgrade entry before the cluster version' replica/settings.go \
 	'(r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)' 'ids.ClusterVersion4 > 0'
 check_mutation 'outdated settings replace newer ones' sequencer/settings.go ' && proposed.Revision.IsAfter(s.Revision)' ''

@@ -43,6 +43,9 @@ type criterion struct {
 	halfLife time.Duration
 }
 
+// roundTripCriterion is an index of criteria.
+const roundTripCriterion = 0
+
 // criteria lists causes before their effects. A lack of CPU time lengthens the measured fsyncs too.
 var criteria = [...]criterion{
 	{CauseNetwork, func(r *Report) float64 { return r.RoundTrip.Seconds() }, 2, 0.010, 0},
@@ -243,6 +246,9 @@ func (c *Classifier) updateReferences(elapsed time.Duration, peers []Observation
 			}
 		}
 		reference := findMedian(values)
+		if index == roundTripCriterion {
+			reference = min(reference, estimateZoneDelay(peers).Seconds())
+		}
 		switch previous := c.references[index]; {
 		case len(values) == 0:
 			reference = math.Inf(1)
@@ -251,6 +257,24 @@ func (c *Classifier) updateReferences(elapsed time.Duration, peers []Observation
 		}
 		c.references[index] = reference
 	}
+}
+
+// estimateZoneDelay returns the reference for the local round trip without its distance, if most peers are in other zones. A
+// report has the whole round trip, but a peer in the same zone has the same distances. Without one, it returns the maximum.
+func estimateZoneDelay(peers []Observation) time.Duration {
+	var distances, roundTrips []time.Duration
+	for i := range peers {
+		distances = append(distances, peers[i].distance)
+		if peers[i].RemoteZone == "" && peers[i].Report.RoundTrip > 0 {
+			roundTrips = append(roundTrips, peers[i].Report.RoundTrip)
+		}
+	}
+	if len(roundTrips) == 0 || 2*len(roundTrips) >= len(peers) {
+		return math.MaxInt64
+	}
+	// A long path varies by a part of its length.
+	distance := findMedian(distances)
+	return max(findMedian(roundTrips)-distance, distance/jitterDivisor)
 }
 
 // findCause returns the first criterion by which report is slow at this instant, or CauseNone.

@@ -270,6 +270,24 @@ func TestNeededFollowerImportsWhatItCannotApply(t *testing.T) {
 	c.requireConvergence(writer)
 }
 
+func TestImportsOfManyLogsAreSpreadOverTime(t *testing.T) {
+	const logCount = 200
+	limits := createTestLimits()
+	limits.NodeBacklog.Bytes = 24 << 20
+	c := startCluster(t, limits, logCount)
+	c.getNode(2).applyRate = 100 * recordBytes
+	writer := c.startLoad(firstLog, logCount, 2000)
+	peakCount := 0
+	for range 100 {
+		installCount := c.eventCounts[EventSnapshotInstalled]
+		c.runFor(200 * time.Millisecond)
+		peakCount = max(peakCount, c.eventCounts[EventSnapshotInstalled]-installCount)
+	}
+	require.Greater(t, c.eventCounts[EventSnapshotInstalled], logCount)
+	require.Less(t, peakCount, logCount/5)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}
+
 func TestSlowLogDoesNotAffectOthers(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 2)
 	for _, node := range c.nodes {

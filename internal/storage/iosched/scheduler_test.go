@@ -234,6 +234,21 @@ func TestSyncLatencyExcludesTheWaitForBandwidth(t *testing.T) {
 	})
 }
 
+func TestWriteOfApplyIsShortOnASlowDiskThatIsNotSaturated(t *testing.T) {
+	for bytesPerSecond, expectedBytes := range map[int64]uint64{megabyte: minRequestBytes, 1000 * megabyte: 8 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New()
+			const commitDuration = 10 * time.Millisecond
+			require.NoError(t, s.RunCommit(bytesPerSecond/int64(time.Second/commitDuration), func() error {
+				time.Sleep(commitDuration)
+				return nil
+			}, func() error { return nil }))
+			require.False(t, s.IsSaturated())
+			require.Equal(t, expectedBytes, s.LimitWriteBytes(8<<20), "bytesPerSecond=%d", bytesPerSecond)
+		})
+	}
+}
+
 func TestUnusedWindowStaysAtRestWindowBytes(t *testing.T) {
 	c := windowController{windowBytes: minWindowBytes}
 	for range 100 {

@@ -14,7 +14,6 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -171,6 +170,6 @@ func TestNodeWithTwiceTheRoundTripOfItsZoneIsDegraded(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(maxResumeDelay)
 		leader := c.FindLeader(testLog)
-		knownbug.ExpectFailure(t, "distant-slow-node", func(t require.TestingT) { require.NotEqual(t, slow.Name, leader.Name) })
+		require.NotEqual(t, slow.Name, leader.Name)
 	})
 }
