@@ -76,10 +76,13 @@ Nine real nodes in three zones shared four cores of a machine with a load of 40 
 That repair takes only 4 s in all, so the return comes after most of it. Faster rounds during a fetch changed nothing by themselves: the controller then reacted in 0.3 s, but
 running fetches went on to the end of their pieces. Cancelling them gave the gain. The rest is copied before the node is back.
 
+A later run with 601 MB had copied 253 MB at the return, and 283 in the end. Three nodes of its zone receive at the full rate of their disks, so a quarter is copied 1.3 s into the repair. Only a slower
+start of every repair could meet the target at that size, and none was built.
+
 Two things cost more than before:
 
 - A replica that votes writes each new record twice, so its history converges at R − 2W on a disk of rate R, where a whole snapshot had R − W. With R = 2.5 W and small batches it gained
-  only 0.15 W. `--throttle-writers` acts only while a transfer lasts, so with it a voter takes no tail.
+  only 0.15 W. `--throttle-writers` acts only while a transfer lasts, so with it a voter takes no tail. [A standby](standby.md) has since restored R − W.
 - After a second loss both replicas on loan fetch from the one survivor, although either would do for H1. Fetching one at a time should halve the wait for the second spare. It was not tried.
 
 ## A full follower

@@ -101,6 +101,45 @@ With apply limited to 200 KB/s, a backlog limit of 4 MiB and a lost zone for 30 
 Without the verdict, three equally slow nodes would pull from each other. The leader counts imports as pauses for the controller, which otherwise would never replace such a replica.
 A leader with slow apply now hands over even while the quorum needs its disk, because only a follower can import. Without that, 3 of 20 runs missed over 800 appends.
 
+### The pace of imports
+
+In `s3` the p99 had risen from 6 to 8 ms to 12 to 20. Counts for each second showed storms. No quiet log reaches a quarter of its backlog limit, so the node's pool filled every 6 s, all 2,000 replicas were
+short of credit together, and all imported. Meanwhile the full pool made each log checkpoint ten times as often, which frees nothing that is unapplied.
+
+| Rule; 20,000 appends/s | Installs |
+|---|---|
+| At a quarter of the limit, or when short of credit | 2,000 within 4 s, and then none |
+| The threshold halves with each 5% of the pool, from 25% on | 200 a second, but still a burst of 1,800 |
+| **It falls continuously, with a jitter for each log; checkpoints keep their interval** | 150 to 280 a second, once 390 |
+
+On an idle machine at 40,000 appends/s, three alternating runs then had a p99 of 10.3, 9.4 and 10.6 ms, against 6.8, 6.3 and 6.3 with v0.3.0, at 0.02% of steal. Before the fault they had 9.4, 9.3 and 8.5, against 7.9, 7.4 and 6.3.
+So the fault now costs about 1 ms. v0.3.0 copied nothing in those 20 s, because its pool is larger. The two changes were not timed apart.
+
+Logs of equal rates still import nearly together, and so do all if the verdict comes only once the pool is nearly full.
+
+## A disk that is too slow for the WAL
+
+In virtual time, six nodes took 2,000 appends/s of 2 KiB, and one disk had 1.5 MB/s. A zone was lost some seconds into that. One run each.
+
+| Second of the loss | 3 | 7 | 10 | 12 | 20 |
+|---|---|---|---|---|---|
+| Longest wait, with the fix below | 10.0 s | 13.7 s | 17.0 s | 1.9 s | 0.7 s |
+| Also no deferral of apply while the WAL's queue is long anyway, and tails that skip from 32 KiB on if urgent; not kept | 8.5 s | 15.8 s | 14.3 s | 4.0 s | |
+
+**Fixed: one write of 8 MB.** Between two bursts the disk did not count as saturated, so apply wrote a whole buffer at once, and every commit waited 5 s behind it. That missed 1,419 appends with the loss at second 20, and none now.
+A write is now at most 200 ms of the disk.
+
+**Open: the 11 s before the loans.** At second 7 the node has deferred 9 MB of apply, and lacks about 5 MB more. A paused replica must write the former before it installs a tail, and one that lags must write the latter. Either is
+several seconds of that disk. Most pauses come only with the loss, because the new leaders have compacted what the old ones kept. The busiest logs wait longest, as the others' appends share the disk with their catch-up. A fix
+would have to bound both debts to about 2 s of the disk, by pausing and flushing replicas early, or to lend sooner.
+
+## A slow link that a quorum needs
+
+With one follower dead, 400 KiB over a link of 50 KiB/s never committed. The leader's probes waited behind the entry, so after 1 s it took the follower for unresponsive and stepped down, and its successor sent the entry again.
+The failure detector knew better, because bytes kept arriving. It now reports for how long its own probes have waited, and Raft's timeouts grow by that: the append takes 8.5 s.
+
+That applies only while a peer of the log is suspected. Otherwise a follower behind such a link would count as a spare, and keep a paused one from becoming urgent.
+
 ## Hand-overs on slow disks
 
 After a redirect, the Go client kept one append in flight until its result. That was one of [the six writes in sequence](bug-journal-15-slow-fsyncs-everywhere.md). A node that does not lead answers at once, so the client now

@@ -45,7 +45,9 @@ On real processes with 301 logs, all had a leader 0.8 s after a kill at 150 ms a
 
 ## Left
 
-The health criterion compares a node's delay beyond its distance with its peers' whole round trip. At 150 ms, a node must therefore be 300 ms slower to be degraded.
+The health criterion compares a node's delay beyond its distance with its peers' whole round trip. At 150 ms, a node had therefore to be 300 ms slower to be degraded.
+A peer in the same zone has the same distances, so its report less the local distance is now the reference, but at least a quarter of that distance. 100 ms more at 70 ms then moves the
+leaders. A node that is alone in its zone still has the old reference, because no report carries a distance.
 
 ## Independent test
 

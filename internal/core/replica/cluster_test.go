@@ -66,6 +66,8 @@ type testCluster struct {
 }
 
 type testNode struct {
+	// applyDelay is only reported.
+	applyDelay time.Duration
 	classifier health.Classifier
 	verdict    health.Report
 	id         ids.NodeID
@@ -243,6 +245,7 @@ func (c *testCluster) classifyNode(node *testNode, elapsed time.Duration) {
 
 func (c *testCluster) getHealth(node *testNode) health.Report {
 	report := health.Report{
+		ApplyDelay: node.applyDelay,
 		FsyncDelay: node.fsyncDelay, BacklogBytes: int64(node.pool.BacklogPercent()), BacklogLimitBytes: 100,
 		Rooms: node.pool.ComputeRooms(), IsDiskFull: node.isDiskFull, State: node.verdict.State, Cause: node.verdict.Cause,
 	}

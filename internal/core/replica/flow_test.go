@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -275,17 +277,26 @@ func TestImportsOfManyLogsAreSpreadOverTime(t *testing.T) {
 	limits := createTestLimits()
 	limits.NodeBacklog.Bytes = 24 << 20
 	c := startCluster(t, limits, logCount)
-	c.getNode(2).applyRate = 100 * recordBytes
-	writer := c.startLoad(firstLog, logCount, 2000)
-	peakCount := 0
-	for range 100 {
-		installCount := c.eventCounts[EventSnapshotInstalled]
-		c.runFor(200 * time.Millisecond)
-		peakCount = max(peakCount, c.eventCounts[EventSnapshotInstalled]-installCount)
+	slow := c.getNode(2)
+	slow.applyRate, slow.transferRate = 100*recordBytes, 10_000*recordBytes
+	slow.applyDelay = 2 * time.Second
+	for index, member := range slow.members {
+		member.replica.apply.checkpointJitter = uint8(index * math.MaxUint8 / logCount)
 	}
-	require.Greater(t, c.eventCounts[EventSnapshotInstalled], logCount)
-	require.Less(t, peakCount, logCount/5)
-	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+	var writers []*load
+	for count := logCount; count > 4; count /= 2 {
+		writers = append(writers, c.startLoad(firstLog, count, 400))
+	}
+	peakCount := 0
+	for range 400 {
+		c.runFor(50 * time.Millisecond)
+		peakCount = max(peakCount, len(slices.DeleteFunc(slices.Clone(slow.members), func(m *testMember) bool { return m.recovery == nil })))
+	}
+	require.Greater(t, c.eventCounts[EventSnapshotInstalled], logCount/2)
+	require.Less(t, peakCount, logCount/2)
+	for _, writer := range writers {
+		require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+	}
 }
 
 func TestSlowLogDoesNotAffectOthers(t *testing.T) {

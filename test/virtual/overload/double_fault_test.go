@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -108,5 +110,23 @@ func TestFollowerWithSlowApplyStaysInTheQuorum(t *testing.T) {
 		c.Nodes[1].Start()
 		limitApply(0)
 		c.VerifyReplicas()
+	})
+}
+
+func TestLostZoneBesideAVerySlowDiskStopsNoLogForFiveSeconds(t *testing.T) {
+	virtual.Run(t, virtual.Options{Zones: []string{"a", "b", "c"}}, func(t *testing.T, c *virtual.Cluster) {
+		load := newLoad(17 * time.Second)
+		waitForResult := c.StartLoad(load)
+		probe := load
+		probe.Rate, probe.RecordBytes, probe.Deadline = 50, 100, time.Minute
+		waitForProbe := c.StartLoadFrom(c.NewClient("probe", client.WithAppendTimeout(probe.Deadline)), probe)
+		limitDisk(c.Nodes[0], 1.2e6)
+		time.Sleep(9 * time.Second)
+		c.Nodes[1].Kill()
+		time.Sleep(9 * time.Second)
+		c.Nodes[0].Disk.SetSpeed(disk.DefaultSpeed)
+		waitForResult()
+		longestWaitMs := waitForProbe().MaxMs
+		knownbug.ExpectFailure(t, "paused-slow-disk", func(t require.TestingT) { require.Less(t, longestWaitMs, 5000.0) })
 	})
 }
