@@ -215,7 +215,8 @@ replicas or on none, for a comparison" has the other two designs.
 | None | 0 | 51, 171 ms | Half of the appends missed |
 
 Leaders only needs a third of the memory, without which 7 days would need 27 GiB. But a new leader must read 2.55 bytes for each key before it is fast, so on slow disks
-with ten times the keys it will probably miss appends. Followers should keep the filters that the budget has room for; that is not built.
+with ten times the keys it will probably miss appends. So a follower that writes a file now loads its filters too, while a quarter of the budget stays free, and gives them up below an eighth or when a leader lacks room.
+That is the first row while they fit, which at the default limit is up to about 150 million keys on a node, and was not measured again.
 
 ### Left
 

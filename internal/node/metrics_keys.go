@@ -23,7 +23,7 @@ var keyFileMetrics = []keyFileMetric{
 		prometheus.GaugeValue, func(s *keyfiles.Stats) int64 { return s.StoredBytes }),
 	newKeyFileMetric("weir_key_file_growth_bytes", "Disk space that the key files will gain until each log has a whole window at its recent rate.",
 		prometheus.GaugeValue, func(s *keyfiles.Stats) int64 { return s.GrowthBytes }),
-	newKeyFileMetric("weir_key_filter_bytes", "Memory of the filters and indexes of the leaders' key files.",
+	newKeyFileMetric("weir_key_filter_bytes", "Memory of the filters and indexes of key files.",
 		prometheus.GaugeValue, func(s *keyfiles.Stats) int64 { return s.FilterBytes }),
 	newKeyFileMetric("weir_key_unfiltered_logs", "Logs that read the disk for new keys, because their filters do not fit in memory.",
 		prometheus.GaugeValue, func(s *keyfiles.Stats) int64 { return int64(s.UnfilteredLogCount) }),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -56,7 +57,7 @@ func (l *Log) Update(state replica.KeyFileState, file *replica.KeyFile) {
 	former := l.state
 	l.state = state
 	if former.IsLeader && !state.IsLeader {
-		l.releaseFilters()
+		l.filters.loadTime, l.filters.isShort = time.Time{}, false
 	}
 	if file != nil {
 		l.usage.addKeys(len(file.Keys), state.Window)
@@ -151,11 +152,14 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	if err != nil {
 		return err
 	}
-	defer l.measureFiles()
-	defer l.reportChange()
 	l.mutex.Lock()
 	queue, floor := slices.Clone(l.queue), l.state.Floor
 	l.mutex.Unlock()
+	if len(queue) > 0 {
+		defer l.updateFollowerFilters(set)
+	}
+	defer l.measureFiles()
+	defer l.reportChange()
 	for _, file := range queue {
 		if start := max(file.Start, floor); set.GetCoveredEnd(start) < file.End {
 			// The log stops unless this keeps up. In iosched.Apply, the keys of small records would take the share of the segments.

@@ -1,6 +1,6 @@
 package keyfiles
 
-// This file answers a leader's searches, and keeps its filters in memory. A follower has none; journal/key-files.md compares that.
+// This file answers a leader's searches.
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
-	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
 )
 
@@ -19,17 +18,7 @@ const (
 	peerSearchDelay = 50 * time.Millisecond
 	// searchTimeout ends a search that nobody answers. The replica then begins another, with the appends that still wait.
 	searchTimeout = 2 * time.Second
-	// filterCheckInterval spaces the loads of a log's filters, and the evictions of those that were not used in between.
-	filterCheckInterval = 10 * time.Second
 )
-
-type filterState struct {
-	loadJob job
-	// loadTime is the earliest time of the next load, or zero while the log keeps no filters.
-	loadTime time.Time
-	// isShort means that the budget has not admitted all filters.
-	isShort bool
-}
 
 type searchResults = map[sequencer.KeyHash]sequencer.KeySearch
 
@@ -45,7 +34,7 @@ func (l *Log) ProveAbsent(start, end uint64, hash sequencer.KeyHash) (searchedEn
 	return set.ProveAbsent(keyindex.Range{Start: start, End: end}, hash)
 }
 
-// Search implements replica.KeyFiles. The first search of a term also loads the filters, so an idle log has none.
+// Search implements replica.KeyFiles. It also loads the filters that are not in memory, so an idle log needs none.
 func (l *Log) Search(start, end uint64, hashes []sequencer.KeyHash) {
 	l.manager.searchedKeyCount.Add(int64(len(hashes)))
 	l.mutex.Lock()
@@ -128,58 +117,4 @@ func buildResults(hashes []sequencer.KeyHash, keys []sequencer.Key, searchedEnd 
 		results[hash] = sequencer.KeySearch{End: searchedEnd, Match: keys[index]}
 	}
 	return results
-}
-
-func (l *Log) loadFilters(ctx context.Context, _ int) error {
-	set, err := l.openSet(ctx, l.getState().Nonce)
-	if err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	if l.state.IsLeader {
-		set.SetResidency(keyindex.FiltersResident)
-	}
-	l.mutex.Unlock()
-	// Appends wait for the disk until this ends.
-	isComplete, err := set.LoadResidentSections(ctx, iosched.WAL)
-	if !isComplete && err == nil && l.manager.evictIdleFilters() {
-		isComplete, err = set.LoadResidentSections(ctx, iosched.WAL)
-	}
-	if errors.Is(err, keyindex.ErrCorrupt) {
-		l.reportDamage(err)
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.filters.isShort = l.state.IsLeader && !isComplete && err == nil
-	return err
-}
-
-// releaseFilters requires l.mutex.
-func (l *Log) releaseFilters() {
-	l.filters.loadTime, l.filters.isShort = time.Time{}, false
-	if set := l.set.Load(); set != nil {
-		set.SetResidency(keyindex.NothingResident)
-	}
-}
-
-// evictIdleFilters frees the filters that no append has needed since its last run, and reports whether that run was due.
-func (m *Manager) evictIdleFilters() bool {
-	now := time.Now()
-	m.mutex.Lock()
-	isDue := now.After(m.evictionTime)
-	if isDue {
-		m.evictionTime = now.Add(filterCheckInterval)
-	}
-	m.mutex.Unlock()
-	if !isDue {
-		return false
-	}
-	for _, l := range m.listLogs() {
-		if !l.isUsed.Swap(false) {
-			l.mutex.Lock()
-			l.releaseFilters()
-			l.mutex.Unlock()
-		}
-	}
-	return true
 }
