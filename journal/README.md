@@ -68,6 +68,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Regions: timeouts that follow the distance](regions.md)
 - [One health classifier](health.md)
 - [Status that cannot look healthy by mistake](visibility.md)
+- [Protection, the audit log, expiry, and the usage of logs](operator-guards.md)
 - [A status that is true](true-status.md)
 
 ## Catalog, placement and scale

@@ -27,6 +27,8 @@ func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
 		}
 		changed := *log
 		changed.Settings = log.Settings.raiseTo(former.Settings)
+		// A protection would keep a deletion that has begun from ending.
+		changed.Settings.IsProtected = changed.Settings.IsProtected && !log.Closing && !log.Deleting
 		if changed.Settings != log.Settings {
 			delta.PutLogs = append(delta.PutLogs, changed)
 		}

@@ -38,3 +38,15 @@ func TestOtherDeltaForTheVersionOfARecoveryIsCarriedOver(t *testing.T) {
 	recovered := setRetention(1000).RecoverFromCopy(*shared.Nodes()[0])
 	require.Len(t, recovered.BuildCarryOver(setRetention(2000)).PutLogs, 1)
 }
+
+func TestProtectionIsCarriedOverUnlessADeletionHasBegun(t *testing.T) {
+	log := NewLog(2, "payments", []ids.NodeID{1})
+	shared := NewState("cluster", Node{Name: "n1"}).Apply(&Delta{PutLogs: []Log{log}})
+	protected, closing := log, log
+	protected.Settings.IsProtected = true
+	closing.Closing = true
+	replaced := shared.Apply(&Delta{PutLogs: []Log{protected}})
+	recovered := shared.RecoverFromCopy(*shared.Nodes()[0])
+	require.True(t, recovered.Apply(new(recovered.BuildCarryOver(replaced))).Log(log.ID).Settings.IsProtected)
+	require.Empty(t, recovered.Apply(&Delta{PutLogs: []Log{closing}}).BuildCarryOver(replaced).PutLogs)
+}
