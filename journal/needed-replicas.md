@@ -55,6 +55,17 @@ acknowledged end were unscheduled, and took the whole disk; they now count as th
 
 The short ones are from loans. **Between a pause and its loan, 5 s can be missed**, because a paused replica must write its own debt before it installs anything.
 
+### A test that failed one run in five
+
+`TestSlowDiskServesItsNeededReplicasFirst` allows no miss from 5 s after the kill. Traces of the failed runs showed three causes. Each row includes those above it.
+
+| Change | Failed runs |
+|---|---|
+| None | 6 of 30, three times; 5 of 32 |
+| The window opened whenever the WAL's queue had drained, and the snapshots' minimum rate of 2 MiB/s exceeded the disk. While the disk is needed, it stays closed and they get a tenth | 5 of 60 |
+| One urgent recovery gave all of apply its whole share for 4 s. Now only that log's queued write is granted, and the share returns after 2 s | 1 and 2 of 60, without that return |
+| Optional replicas kept commits at 1.3 to 1.7 s. Beside needed ones they get half of their queue | 0 of 120 |
+
 ## Admission beside a needed disk
 
 [Counting a degraded disk's whole delay as base delay](bug-transfers-1-queue-as-latency.md) had let a queue raise its own limit. That disk now bounds its queue

@@ -10,6 +10,8 @@ import (
 const (
 	// signalTimeout is how long an observation of the replicas stays in force.
 	signalTimeout = time.Second
+	// longInstallDuration is how long urgent recoveries may last before apply regains its whole share.
+	longInstallDuration = 2 * time.Second
 	// On a disk that is no slower than its peers, apply may fall behind by 1/burstDeferralDivisor of a backlog limit. That
 	// covers what a log's nodes admit before they know their capacity, which the WAL alone commits twice as fast.
 	burstDeferralDivisor = 4
@@ -21,6 +23,7 @@ type diskShare struct {
 	lacksBandwidth bool
 	// The results of credit.Pool.TakeNeed, HasLongWALQueue and TakeUrgentRecovery count as true until these times.
 	needEndTime, queueEndTime, urgencyEndTime time.Duration
+	urgencyStartTime                          time.Duration
 	// quorumDelay is the highest result of credit.Pool.TakeQuorumDelay, until quorumDelayEndTime.
 	quorumDelay, quorumDelayEndTime time.Duration
 }
@@ -62,13 +65,16 @@ func (n *Node) shareDisk(bufferLimitBytes int64) {
 		state.queueEndTime = now + signalTimeout
 	}
 	if n.pool.TakeUrgentRecovery() {
+		if now >= state.urgencyEndTime {
+			state.urgencyStartTime = now
+		}
 		state.urgencyEndTime = now + signalTimeout
 	}
-	// The install waits for the writes that apply has already queued for its log.
-	if now < state.urgencyEndTime {
+	// An install that takes long may be waiting for a sync batch that has other logs too.
+	if now < state.urgencyEndTime && state.urgencyEndTime-signalTimeout >= state.urgencyStartTime+longInstallDuration {
 		slack = 0
 	}
 	// Without slack the WAL cannot keep every replica current, and a snapshot does so with half of the bandwidth.
 	includesOthers := now < state.queueEndTime && (slack > 0 || now < state.needEndTime)
-	n.disk.SetYield(iosched.Yield{ApplySlack: slack, IncludesOthers: includesOthers})
+	n.disk.SetYield(iosched.Yield{ApplySlack: slack, IncludesOthers: includesOthers, IsNeeded: now < state.needEndTime && slack > 0})
 }

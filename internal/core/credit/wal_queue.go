@@ -75,6 +75,10 @@ func (a *Account) LimitToWALRate(credit raft.LogSize, priority Priority) raft.Lo
 		a.pool.isNeeded.Store(true)
 	}
 	queueBytes := computeQueueBytes(rate, priority)
+	if priority == Optional && a.deltaBuffer.getUsedBytes(a.pool, Awaited) > 0 {
+		// Commits wait behind this queue, and for the running group commit too.
+		queueBytes /= 2
+	}
 	freeBytes := queueBytes - a.deltaBuffer.getUsedBytes(a.pool, Undurable)
 	sizeBytes := min(freeBytes, walThreshold.ComputeLimit(freeBytes)-a.used[Undurable])
 	if priority == Needed && sizeBytes > 0 {

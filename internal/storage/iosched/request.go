@@ -69,6 +69,19 @@ func (r *Request) IsGranted() bool {
 	}
 }
 
+// Expedite grants a request that still waits, and charges its class's minimum share.
+func (r *Request) Expedite() {
+	s := r.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := &s.classes[r.class]
+	if position := slices.Index(state.queue, r); position >= 0 {
+		s.advanceClock()
+		state.creditBytes -= float64(r.sizeBytes)
+		s.grantRequest(state, position, stateOnMinShare)
+	}
+}
+
 // Finish reports the end of the I/O, or withdraws a request that still waits. Further calls do nothing.
 func (r *Request) Finish() {
 	s := r.scheduler

@@ -9,6 +9,8 @@ const (
 	minShareFactor = 0.1
 	// maxWriteDuration is about the longest that a group commit waits behind one write of Apply.
 	maxWriteDuration = 200 * time.Millisecond
+	// neededDiskShare is for Yield.IsNeeded.
+	neededDiskShare = 0.1
 	// transferTimeConstant is that of the decay in transferMeter.
 	transferTimeConstant = 500 * time.Millisecond
 )
@@ -53,6 +55,9 @@ type Yield struct {
 	ApplySlack float64
 	// IncludesOthers lowers those of the remaining classes, and keeps them out of the window.
 	IncludesOthers bool
+	// IsNeeded means that quorums wait for the WAL of a disk that lacks bandwidth. The window then stays closed between two
+	// bursts too, and Snapshot earns neededDiskShare of the disk in place of its minimum rate, which may exceed all of it.
+	IsNeeded bool
 }
 
 // SetYield replaces the Yield.
@@ -126,4 +131,18 @@ func (s *Scheduler) computeShareFactor(class Class) float64 {
 		return (1 - s.yield.ApplySlack*(1-factor)) * s.computeBacklogFactor(class)
 	}
 	return factor
+}
+
+// computeMinRate returns the bytes that class earns in a second.
+func (s *Scheduler) computeMinRate(class Class) float64 {
+	rate := policies[class].minRate * s.computeShareFactor(class)
+	if s.yield.IsNeeded && class == Snapshot && !s.isYielding(class) {
+		return neededDiskShare * s.transfer.computeRate()
+	}
+	return rate
+}
+
+// isWindowClosed is false on an idle disk, where no group commit earns a minimum share.
+func (s *Scheduler) isWindowClosed() bool {
+	return s.yield.IsNeeded && (!s.commitStartTime.IsZero() || s.now.Sub(s.commitEndTime) < idleTimeout)
 }

@@ -258,7 +258,7 @@ func (s *Scheduler) advanceClock() time.Time {
 	s.interval.inFlightByteSeconds += float64(s.inFlightBytes) * now.Sub(s.now).Seconds()
 	for class := range ClassCount {
 		state := &s.classes[class]
-		earnedBytes := policies[class].minRate * s.computeShareFactor(class) * now.Sub(s.now).Seconds()
+		earnedBytes := s.computeMinRate(class) * now.Sub(s.now).Seconds()
 		state.creditBytes = max(state.creditBytes, min(state.creditBytes+earnedBytes, minRequestBytes))
 	}
 	s.now = now
@@ -336,7 +336,7 @@ func (s *Scheduler) selectClass() (selected Class, isFound bool) {
 	for class := range ClassCount {
 		state := &s.classes[class]
 		isExempt := state.inFlightBytes == 0 && (class == Apply || isBlocked)
-		if len(state.queue) == 0 || (isFull && !isExempt) || s.isYielding(class) {
+		if len(state.queue) == 0 || (isFull && !isExempt) || s.isYielding(class) || s.isWindowClosed() {
 			continue
 		}
 		if !isFound || state.virtualTime < s.classes[selected].virtualTime {

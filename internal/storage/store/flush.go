@@ -19,7 +19,25 @@ func (s *Store) Flush() error {
 }
 
 // SetUrgent makes the store's writes and syncs start without a wait for the disk scheduler, or ends that.
-func (s *Store) SetUrgent(isUrgent bool) { s.writebackState.isUrgent.Store(isUrgent) }
+func (s *Store) SetUrgent(isUrgent bool) {
+	s.writebackState.isUrgent.Store(isUrgent)
+	if request := s.writebackState.request.Load(); request != nil && isUrgent {
+		request.Expedite()
+	}
+}
+
+// runWrite calls write, which has sizeBytes, once the disk scheduler allows it or the store is urgent. It requires flushMutex.
+func (s *Store) runWrite(sizeBytes uint64, write func() error) error {
+	request := s.directory.options.Scheduler.Submit(s.getWriteClass(), int64(sizeBytes))
+	defer request.Finish()
+	s.writebackState.request.Store(request)
+	defer s.writebackState.request.Store(nil)
+	if s.writebackState.isUrgent.Load() {
+		request.Expedite()
+	}
+	<-request.Granted()
+	return write()
+}
 
 func (s *Store) getWriteClass() iosched.Class {
 	if s.writebackState.isUrgent.Load() {
@@ -79,7 +97,7 @@ func (s *Store) writeRequest(pending *segment) error {
 	}
 	high = buffer.fillBlocks(staging)
 	last := staging[len(staging)-1]
-	err := s.directory.runScheduled(s.getWriteClass(), int(vfs.AlignUp(high)-low), func() error {
+	err := s.runWrite(vfs.AlignUp(high)-low, func() error {
 		lastBlock := last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]
 		return pending.appendBlocks(staging, buffer.start, high, lastBlock, high == buffer.end)
 	})

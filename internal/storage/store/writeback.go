@@ -64,6 +64,8 @@ type writebackState struct {
 	sizeBytes atomic.Int64
 	// isUrgent is the argument of SetUrgent. It needs no mutex either.
 	isUrgent atomic.Bool
+	// request is that of the running write, or nil.
+	request atomic.Pointer[iosched.Request]
 	// bufferedIndex is the index in writeback.buffered, and flushTime when pages were first added or last freed.
 	bufferedIndex           int
 	flushTime               time.Time
