@@ -102,9 +102,13 @@ func (r limitedRegistrar) RegisterService(description *grpc.ServiceDesc, impleme
 }
 
 func (l *callLimiter) limitMethod(fullMethodName string, next grpc.MethodHandler) grpc.MethodHandler {
+	_, isRead := callCosts[fullMethodName]
 	return func(
 		service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor,
 	) (any, error) {
+		if isRead {
+			growStack(0)
+		}
 		connection := connlimit.FindConnection(ctx)
 		class := l.guard.ClassifyCall(ctx, fullMethodName)
 		call := connlimit.FindCall(ctx)
@@ -133,6 +137,15 @@ func (l *callLimiter) limitMethod(fullMethodName string, next grpc.MethodHandler
 		}
 		return response, err
 	}
+}
+
+// growStack doubles a new goroutine's stack to the 16 KiB of a read while it has few frames to copy. Append streams keep their
+// stream workers, so beside many publishers every call has a new goroutine. index keeps the array in the frame.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [8 << 10]byte
+	return frame[index]
 }
 
 // findResponseBudget returns nil for a unary response that is small enough to count as a part of its call.
