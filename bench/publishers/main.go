@@ -25,14 +25,14 @@ type options struct {
 	generatorFlags, protocol               string
 	basePort                               int
 	// nodeCores and generatorCores have one CPU list of taskset per process.
-	nodeCores, generatorCores []string
-	publisherCount, logCount  int
-	logsPerPublisher          int
-	rate, repeats             int
-	isWarm                    bool
-	fault                     string
-	affectsZone               bool
-	overloadFactor            int
+	nodeCores, generatorCores     []string
+	publisherCount, logCount      int
+	logsPerPublisher              int
+	rate, repeats                 int
+	isWarm                        bool
+	fault                         string
+	affectsZone                   bool
+	rampStepCount, overloadFactor int
 	// The load lasts for before, the fault's duration, and after.
 	before, duration, after time.Duration
 }
@@ -56,6 +56,7 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.fault, "fault", "none", strings.Join(slices.Sorted(maps.Keys(faults)), ", "))
 	flag.BoolVar(&o.affectsZone, "zone", false, "kill, freeze or cut off one of three zones instead of one node")
 	flag.IntVar(&o.overloadFactor, "overload-factor", 3, "multiple of -rate during -fault overload")
+	flag.IntVar(&o.rampStepCount, "ramp-steps", 20, "highest multiple of -rate in -fault ramp")
 	flag.DurationVar(&o.before, "before", 10*time.Second, "load before the fault")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "duration of the fault")
 	flag.DurationVar(&o.after, "after", 10*time.Second, "load after the fault")

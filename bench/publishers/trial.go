@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	// A ramp raises the rate in rampStepCount steps, until the median latency exceeds rampStopLatency.
-	rampStepCount    = 20
+	// A ramp raises the rate in steps, until the median latency exceeds rampStopLatency.
 	rampStepDuration = 5 * time.Second
 	rampStopLatency  = 200 * time.Millisecond
 	// warmingRatePerNode is a rate at which any node takes the first appends of warm publishers.
@@ -127,7 +126,7 @@ func (t *trial) listLoadArguments(generatorIndex int) []string {
 	case "idle":
 		faultRate = 1
 	case "ramp":
-		for factor := 2; factor <= rampStepCount; factor++ {
+		for factor := 2; factor <= t.rampStepCount; factor++ {
 			steps = append(steps, fmt.Sprintf("%d:%v", factor*rate, rampStepDuration))
 		}
 		return append(arguments, "--steps="+strings.Join(steps, ","), "--stop-latency="+rampStopLatency.String())

@@ -19,6 +19,8 @@ const (
 	minSlotAppends, minConcurrentCalls = 150, 4
 	// An open loop keeps minBatchedRatePercent of its rate while the node batches. At minSlotAppends, that allows for noise.
 	minBatchedRatePercent = 80
+	// minClosedCount trials must agree on a closed loop, because a pause of the callers looks the same.
+	minClosedCount = 2
 )
 
 // slotCounts describes the appends of one slot.
@@ -30,8 +32,10 @@ type openLoopDetector struct {
 	// slot is the number of trialSlotDurations since the Unix epoch, and counts describes it.
 	slot   int64
 	counts slotCounts
-	// hasVerdict is true from the end of a trial until a slot without load.
-	hasVerdict, isOpenLoop bool
+	// isOpenLoop is the result of the latest trial, and closedCount the number of consecutive trials that have found a closed
+	// loop. A slot without load clears both.
+	isOpenLoop  bool
+	closedCount int
 	// trialEndSlot is 0 outside a trial. baselineCount is the number of appends in the slot before that trial.
 	trialEndSlot  int64
 	baselineCount int
@@ -63,7 +67,7 @@ func (d *openLoopDetector) beginSlot(slot int64) {
 		d.finishTrial(previous.appendCount)
 	case isConsecutive && d.trialEndSlot != 0:
 	case !isConsecutive || previous.concurrentCount < minSlotAppends:
-		d.hasVerdict = false
+		d.closedCount = 0
 		d.isOpenLoop = false
 		d.trialEndSlot = 0
 	case slot%d.getTrialSpacing() == 0:
@@ -78,16 +82,19 @@ func (d *openLoopDetector) finishTrial(trialCount int) {
 		batchedCount, unbatchedCount = unbatchedCount, batchedCount
 	}
 	d.isOpenLoop = 100*batchedCount >= minBatchedRatePercent*unbatchedCount
-	d.hasVerdict = true
+	d.closedCount++
+	if d.isOpenLoop {
+		d.closedCount = 0
+	}
 	d.trialEndSlot = 0
 }
 
 func (d *openLoopDetector) getTrialSpacing() (slotCount int64) {
 	switch {
-	case !d.hasVerdict:
-		return undecidedSlotCount
 	case d.isOpenLoop:
 		return openLoopSlotCount
+	case d.closedCount < minClosedCount:
+		return undecidedSlotCount
 	default:
 		return closedLoopSlotCount
 	}

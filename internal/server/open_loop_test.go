@@ -39,10 +39,10 @@ func TestOnlyCallersThatKeepTheirRateAreBatched(t *testing.T) {
 		minShare, maxShare float64
 	}{
 		{"open loop", openLoop, 1500 * time.Millisecond, 0.94, 1},
-		{"closed loop after an open one", closedLoop, 9 * time.Second, 0, 0.015},
+		{"closed loop after an open one", closedLoop, 10 * time.Second, 0, 0.015},
 		{"open loop after a closed one", openLoop, 33 * time.Second, 0.94, 1},
 		{"lone caller", loneCaller, time.Second, 0, 0},
-		{"closed loop", closedLoop, 1500 * time.Millisecond, 0, 0.015},
+		{"closed loop", closedLoop, 2500 * time.Millisecond, 0, 0.015},
 	} {
 		measureBatchedShare(&detector, &now, phase.callers, phase.adaptationTime)
 		share := measureBatchedShare(&detector, &now, phase.callers, 64*time.Second)
