@@ -90,6 +90,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Entry nodes](entry-nodes.md)
 - [Many publishers: restarts, stalls and reconnection storms](many-publishers.md)
 - [The CPU time of clients](client-cpu.md)
+- [Clients that offer more than the CPU can serve](client-overload.md)
 - [Unary gRPC and HTTP at 40,000 appends/s](unary-appends.md)
 - [The Kafka listener](kafka-listener.md)
 - [Producers' timestamps and commits' metadata](kafka-timestamps.md)

@@ -47,6 +47,8 @@ generators saturated under overload. Those runs differ by tens of percent, so on
 
 ## Left
 
+The first item was [fixed later](client-overload.md).
+
 - **Goodput under overload** is a third of the highest rate, and the aim was 90%. Plain gRPC fell to 550/s of 75,000/s on six nodes, and HTTP, whose generators were saturated, to almost
   nothing. Both still missed 5 s after the end, although no peer was suspected. At ffa0747 they collapsed too. A call that waits for up to a second on each of two nodes is served after
   its deadline, and a refusal costs over half of a success. Refusing unary appends after 100 ms, once one had waited for 700 ms, was worse: 1,000 to 3,600/s of 36,000/s on

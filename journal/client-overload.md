@@ -1,0 +1,60 @@
+# Clients that offer more than the CPU can serve
+
+## Problem
+
+At three times the highest rate, plain gRPC and HTTP clients got [almost nothing](client-cpu.md#left), mostly timeouts, and went on missing for 5 s after the end.
+
+Unless stated, the figures are single runs of `bench/publishers -fault overload` for 8 to 12 s, with TLS and keys. Three nodes shared **one** core, so that five cores of generators
+could overload them with real client libraries. The machine's load was 30 to 90, and equal runs differed by up to a factor of two. Only the kind of failure and the recovery are reliable.
+
+## Causes
+
+1. **A connection with a backlog never caught up.** A grant covers ten calls, and the next one waited for a whole turn of the queue, 500 ms or more. So a connection with 20 calls a second only got older.
+2. **A refusal was charged like an append**, although a batch of them takes a seventh of the time.
+3. **Forwarded calls waited a second time**, as one tenant among the tokens, and were refused after their first node had paid for them.
+4. **HTTP/1.1 turns a wait into handshakes.** A client opens a connection for each request that finds its others busy, and closes one at each timeout. The node also decoded and forwarded a late request.
+
+## Options
+
+| Design | Result |
+|---|---|
+| A low limit of concurrent streams, or small windows | Not built. The calls then queue in the client, oldest first, so each is sent with its deadline nearly over. grpc-go computes `grpc-timeout` before that wait, so the node cannot tell. |
+| Park a connection that has waited for 100 ms until a second has passed, and refuse its calls together (c7f81fd3) | All refusals, and recovery in 1 s. But it refused batches that were cheap to serve. |
+| **A late connection keeps its age between grants**, and a refused call costs 5 µs instead of 30 | Kept. Other nodes' connections have a class of their own, which is never deferred. |
+| HTTP: park as well | Mostly timeouts, for the handshakes. |
+| HTTP: refuse after 100 ms | Mostly timeouts. Clients without a connection waited for handshakes, so the node saw no queue of requests. |
+| **HTTP: refuse after 25 ms**, once one request has waited for 500 ms or handshakes have queued for as long | Kept. |
+
+| 300 clients | Goodput/s | Refusals among the misses | After the end |
+|---|---|---|---|
+| gRPC at 12,000/s, before | 3,320, and falling to 2,050 | 19% | Misses for 6 s and more |
+| gRPC at 12,500/s, parking | 2,480 | 96% | Misses for 1 s |
+| gRPC at 12,500/s, with ages | 6,530 | Over 99% | Misses for 1 s |
+| The same with [batching](unary-appends.md#batching-callers-that-state-nothing) | 10,500 | All | No miss; a p99 of 8 ms in the third second |
+| HTTP at 8,000/s, before | 2,540 | None | Misses for 6 s and more |
+| HTTP at 6,000/s, refused after 100 ms | 3,350 | 12% | Timeouts for 6 s |
+| HTTP at 6,000/s, refused after 25 ms | 2,710 | Over 99% | Up to 8% refused for 4 s, while the node computed the handshakes of abandoned dials |
+| The same with batching and less JSON work | 5,940 | All | No miss |
+
+At the end, 200 Kafka producers got 47,900 of 48,000/s, and 500 Go clients of v0.3.0 all of 17,500/s. Both had their usual latency in the third second after it. Those were five and six times their normal rates, but hardly overloads.
+
+On the modelled core, unary goodput at three times the sustained 800/s rose from under 450 to 830/s. That needed one more change: a socket without a descriptor is read before its wait, and the bytes that
+arrived during the wait needed a second grant, and counted as new. HTTP connections had the same fault.
+
+## The Go client
+
+It writes less often while its entry node says that it is overloaded, and that is most of its goodput. The node said so until admission left that state, a second or more after the last refusal, and the
+interval then halved with each response. At 21,000/s from 500 publishers:
+
+| The node says "overloaded" | Goodput/s | Normal p99 from |
+|---|---|---|
+| While admission does; the interval halves | 8,040 and 12,130 | The fourth or fifth second |
+| Only after a wait of this connection; it falls to a quarter | 5,380 | The fifth or later |
+| **For 200 ms after any refusal; it falls to a quarter** | 7,940 and 8,710 | The fourth second |
+
+## Wrong guesses
+
+- **A longer wait before a connection is late fills batches.** At 800 ms instead of 500, the late class ran out of time, and most refusals became timeouts.
+- **Faster handshakes are harmless.** The first two of 400 publishers then got their answer before the node had accepted 43 connections, and connected to every node. A grant now accepts 64.
+- **The nodes' garbage collector causes the p99 with thousands of publishers.** It was the generators', each of which stops 500 publishers at once. At 15,000/s on three one-core nodes the p99 was 56 ms,
+  26 ms without the generator's collections, and 24 ms without any. `bench/publishers` now turns the generators' off.
