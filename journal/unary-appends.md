@@ -71,6 +71,7 @@ gRPC's median rose from 2.5 to 8 ms, and its p99 from 7 to 21 to 25 ms. In the r
 The reader gained from batch periods alone.
 
 What remains for HTTP is flat. Half of the profile is on the connections' goroutines: 15% in `net/http` itself, 9% in the gateway around the call, and 9% in the call. A route beside the gateway would save at most those 9%.
+Reading HTTP connections once per period, as for gRPC, gained nothing: 188, 200 and 225 µs against 188, 197 and 216.
 
 ## Stream workers
 
