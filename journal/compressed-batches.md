@@ -63,10 +63,28 @@ which raises its CPU time: a longer one gave 0.6 to 0.9 s per GB fetched.
 Beside a catch-up read of 2 GB, writers of 51 MB/s had a p99 of 10.3, **56.8** and 9.5 ms, against Kafka's 36.8, 14.7 and 17.8. The target of 15 ms was missed once, for a cause that is not known.
 That read ran at 686, 384 and 761 MB/s from the disk, and Kafka's at 985 to 1,293 from the page cache.
 
+## Reading ahead
+
+A consumer has one Fetch in flight, so the disk was idle while a response was written and parsed. A Fetch that leaves records in the store now starts the read that its
+successor should request, for up to four partitions of a connection. The read holds its size in the budget of responses, starts only if it gets all of it, and is dropped after a second.
+Only the encoded records are kept. The next Fetch confirms the leader and takes the log's range anew, so a trim or a deposed leader fails it as before.
+Keeping a whole response would also have saved that round trip, but its high watermark would not be linearizable.
+
+Three alternating runs on an otherwise idle machine of 32 cores, with `weir dev`, no uploads, Kafka's performance tools and 2 million records of 1 KiB. Each run read each topic twice, and
+every read had its record count. Steal was below 0.1%. This machine's rates are a quarter of those above, and Kafka did not run on it.
+
+| | Before | After |
+|---|---|---|
+| 1 partition, MB/s | 274, 299; 313, 308; 313, 298 | 463, 472; 478, 430; 438, 411 |
+| 16 partitions, MB/s | 327, 448; 529, 526; 500, 505 | 570, 594; 534, 548; 574, 535 |
+| 1 partition beside a writer of 49 MB/s | 249, 266, 252 | 409, 388, 371 |
+| That writer's p99, ms | 17, 15, 11 | 18, 14, 17 |
+| Its p99.9, ms | 30, 18, 17 | 36, 27, 34 |
+
+The faster reader costs the writer some of its tail. A partition still has one read at a time, because the next one's offset follows from it.
+
 ## Not built
 
-- **Reading ahead.** A connection would read its next response while the client handles the last, under the response budget and with a timeout for consumers that leave.
-  Today the disk is idle during that time.
 - **No copy of the response.** Write the partitions' buffers with `writev` between the fields that kmsg encodes.
 - **Writing a large batch once.** [write-once.md](write-once.md) rejected shared segments, but a large batch could go straight to its own log's file. The obstacle is that a frame is
   known only at commit: the sequencer assigns its offset, hash and seal, and may drop it as a duplicate. So the body would need a place of its own:
