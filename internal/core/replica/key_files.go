@@ -20,6 +20,8 @@ const (
 	filingThreshold budget.Threshold = 1.0 / 64
 	// filingCheckInterval spaces a busy leader's checks for that.
 	filingCheckInterval = 25 * time.Millisecond
+	// minFileInterval spaces a log's files unless memory is short. Each costs every replica two syncs, which delay those of its WAL.
+	minFileInterval = 5 * time.Second
 	// minorityFileWait is how long a leader waits for the files of the members beyond a majority, unless memory is short.
 	minorityFileWait = time.Second
 )
@@ -167,7 +169,7 @@ func (r *Replica) fileKeys(now time.Duration) {
 		return
 	}
 	nextEnd := fileEnd
-	if needsMemory || (r.state.IsKeyFileDue(r.host.GetFirstStoredOffset()) && r.isDue(now, k.fileTime+maintenanceInterval)) {
+	if needsMemory || (r.state.IsKeyFileDue(r.host.GetFirstStoredOffset()) && r.isDue(now, k.fileTime+minFileInterval)) {
 		nextEnd = r.state.FindNextKeyFileEnd()
 	}
 	if (isWriting || nextEnd > fileEnd) && r.proposeControl(now, sequencer.EncodeFileKeys(fileEnd, nextEnd)) {
