@@ -12,7 +12,6 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -99,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		} else if !r.saveDeadline.IsZero() {
 			retry = time.After(time.Until(r.saveDeadline))
 		}
-		timer.Wait(ctx, r.saveIdleTime)
+		r.pauseAfterSave(ctx)
 		select {
 		case <-changed:
 		case <-retry:
@@ -107,6 +106,26 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		}
 	}
+}
+
+// pauseAfterSave waits for r.saveIdleTime, or until the catalog has a new log for this node, whose creation waits for its replica.
+func (r *reconciler) pauseAfterSave(ctx context.Context) {
+	if r.saveIdleTime == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.saveIdleTime)
+	defer cancel()
+	// The error is the end of the pause.
+	_ = r.Cache.Changed.WaitUntil(ctx, func() bool {
+		state := r.Cache.State()
+		// The bound is for the IDs that a recovery of the catalog skips.
+		for id := r.saved.NextLogID; id < min(state.NextLogID, r.saved.NextLogID+catalog.MaxLogsPerDelta); id++ {
+			if log := state.Log(id); log != nil && log.ReplicaOn(r.Identity.NodeID) != 0 {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // checkMembership returns node.ErrStateLost if this node's ID has no further use; see checkReplacement.
