@@ -153,7 +153,7 @@ a range again. That needs the counter of step 6 below. Reading all frames in the
 
 A review found that a log which its leader could not read, because of damage or a missing range, ended a worker's round of segment uploads. Two such logs thus delayed or
 stopped those of all others on the node, and with them their retention. Now only a failure of the store ends a round, and a round tries each log once. The unreadable log's own retention still
-waits (`damage-stops-retention`). Building segment objects from the tail objects, or reading through the fetcher, would end that.
+waits (`damage-stops-retention`). Building segment objects from the tail objects, or reading through the fetcher, would end that. [A repair from the tail objects](tiering.md#lost-and-damaged-objects) now does.
 
 The review also found two faults on a full disk, where apply stalls. The leader took the retention from its applied state, so a lowered one caused no segment object, and thus no trim, for up to
 three hours. It now uses the committed retention. And it proposed the same marks every 5 s until they were applied; the replica now compares them with the committed ones.
@@ -163,12 +163,9 @@ three hours. It now uses the committed retention. And it proposed the same marks
 In this order:
 
 1. **Key objects** are [built](key-objects.md).
-2. **The store as a `fetcher.Source`.** `bucket.Stream.ReadFrames` is `FetchFrames`. A byte is found by listing its group of 16 GiB, and an offset or a time by a binary search over groups. A lookup by key
-   needs each segment's index: upload the `.idx` file as `indexes/LOG/...` when a segment is sealed, and keep only its filter's location in the manifest's 24 reserved bytes. Open the next objects ahead; one at a time gives 140 MB/s.
+2. **The store as a `fetcher.Source`** is built; see [tiering.md](tiering.md).
 3. **Restore in place** is built; see [restore-in-place.md](restore-in-place.md).
-4. **Eviction (H4).** A replica replaces a sealed segment by a missing range once it ends below the committed segment mark, `CheckIdentity` passes, and the replica has read that range from the objects to the same hash.
-   It evicts the oldest first, down to `--local-history-bytes`, and never in an internal log. The first offset does not move (H5), so `Policy.FirstStoredOffset` must stay the log's and not the first local one. The fetcher must not fill such ranges, and H1 and H3 must not wait for them.
-   A new history can then no longer upload everything again: its marks start at the last common segment object, and its first object names the former history, which the collector must keep.
+4. **Eviction** is built behind a switch; see [tiering.md](tiering.md).
 5. **Undelete** is built; see [undelete.md](undelete.md).
 6. **A new store.** A counter beside the identity, repeated in the marks, lets an operator start the backup again after its objects are lost.
 7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records.

@@ -57,4 +57,4 @@ does not preempt a worse one, whose turn ends with its piece. Time slices were l
   through their holders. A whole snapshot stopped at such a frame too.
 - A piece's source must have the piece's end. A holder that lags contributes only once the fill has reached its end.
 - The count of copies looks only at the newest missing piece, and is up to 30 s old. Only a suspicion lowers it at once.
-- No object store is a source yet. `Config.ListOtherSources` is for it, and covers fills and queries, but not the repair of damage.
+- [tiering.md](tiering.md) has the object store as a source.

@@ -5,7 +5,7 @@ package objectsource
 import (
 	"context"
 	"fmt"
-	"maps"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -84,14 +84,10 @@ func (s stream) loadBlockAt(ctx context.Context, t target) (chunk store.Chunk, e
 	return chunk, err
 }
 
-// readerKey identifies a sequential reader by the target of its next read.
-type readerKey struct {
-	log  ids.LogID
-	next target
-}
-
-// sequentialReader has read since startByte, and has requested the blocks before requestedByte.
+// sequentialReader has read log since startByte, last from blocks, and has requested those before requestedByte.
 type sequentialReader struct {
+	log                      ids.LogID
+	blocks                   store.Extent
 	startByte, requestedByte uint64
 	readTime                 time.Time
 }
@@ -99,35 +95,37 @@ type sequentialReader struct {
 // readerTable divides the read-ahead among the sequential readers.
 type readerTable struct {
 	mutex   sync.Mutex
-	readers map[readerKey]sequentialReader
+	readers []sequentialReader
 }
 
-// advanceReader records a read that began at first, and returns the stream bytes to request. A reader gets four times what it has read
-// before, up to its part of limitBytes. So a single read requests nothing.
-func (t *readerTable) advanceReader(log ids.LogID, first, next target, blocks store.Extent, limitBytes uint64) (low, high uint64) {
+// advanceReader records a read of blocks, and returns the stream bytes to request. A read continues another if it begins in or
+// directly after its blocks, because a caller may use only a part of an answer. A reader gets four times what it has advanced, up
+// to its part of limitBytes. So single reads request nothing.
+func (t *readerTable) advanceReader(log ids.LogID, blocks store.Extent, limitBytes uint64) (low, high uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	reader, isSequential := t.readers[readerKey{log, first}]
-	delete(t.readers, readerKey{log, first})
-	maps.DeleteFunc(t.readers, func(_ readerKey, other sequentialReader) bool { return now.Sub(other.readTime) > readerTimeout })
+	reader := sequentialReader{log: log, startByte: blocks.Start.Byte}
+	t.readers = slices.DeleteFunc(t.readers, func(other sequentialReader) bool {
+		isContinued := other.log == log && other.blocks.Start.Byte <= blocks.Start.Byte && blocks.Start.Byte <= other.blocks.End.Byte
+		if isContinued {
+			reader = other
+		}
+		return isContinued || now.Sub(other.readTime) > readerTimeout
+	})
+	windowBytes := min(4*(blocks.Start.Byte-reader.startByte), limitBytes/uint64(len(t.readers)+1))
 	low = max(reader.requestedByte, blocks.End.Byte)
-	high = low
-	if isSequential {
-		windowBytes := min(4*(blocks.End.Byte-min(reader.startByte, blocks.End.Byte)), limitBytes/uint64(len(t.readers)+1))
-		high = max(blocks.End.Byte+windowBytes, low)
-	} else {
-		reader.startByte = blocks.Start.Byte
-	}
+	high = max(blocks.End.Byte+windowBytes, low)
+	reader.blocks, reader.requestedByte, reader.readTime = blocks, high, now
 	if len(t.readers) < maxReaders {
-		t.readers[readerKey{log, next}] = sequentialReader{startByte: reader.startByte, requestedByte: high, readTime: now}
+		t.readers = append(t.readers, reader)
 	}
 	return low, high
 }
 
-// readAhead follows a read from first to next, which has used blocks. It does not block, and a later read repeats what fails.
-func (s stream) readAhead(first, next target, blocks store.Extent) {
-	low, high := s.readers.advanceReader(s.Log, first, next, blocks, uint64(s.cache.limitBytes/2))
+// readAhead follows a read of blocks. It does not block, and a later read repeats what fails.
+func (s stream) readAhead(blocks store.Extent) {
+	low, high := s.readers.advanceReader(s.Log, blocks, uint64(s.cache.limitBytes/2))
 	high = min(high, s.EndByte)
 	if low >= high {
 		return

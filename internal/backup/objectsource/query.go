@@ -72,7 +72,7 @@ func (s stream) readRecords(ctx context.Context, q query.Query) (query.Answer, e
 			rest.MaxBytes -= found[index].EncodedSize()
 		}
 	}
-	s.readAhead(atOffset(q.From), atOffset(rest.From), blocks)
+	s.readAhead(blocks)
 	return query.Answer{IsFinal: true, Offset: rest.From, Records: records}, nil
 }
 

@@ -30,7 +30,7 @@ func New(cacheBytes int64, listLocations func(context.Context, ids.LogID) ([]Loc
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Source{
 		listLocations: listLocations, cache: newCache(ctx, int(cacheBytes)), cancel: cancel,
-		readers: readerTable{readers: map[readerKey]sequentialReader{}}, objectReads: semaphore.NewWeighted(maxObjectReads),
+		objectReads: semaphore.NewWeighted(maxObjectReads),
 	}
 }
 
@@ -136,7 +136,7 @@ func (s *Source) ReadChunkFrom(ctx context.Context, locations []Location, from s
 		} else if err != nil {
 			return err
 		}
-		objects.readAhead(atByte(from.Byte), atByte(block.End.Byte), store.Extent{Start: block.Start, End: block.End})
+		objects.readAhead(store.Extent{Start: block.Start, End: block.End})
 		chunk = store.Chunk{Start: from, Frames: block.Frames[from.Byte-block.Start.Byte:]}
 		return chunk.VerifyAhead()
 	})

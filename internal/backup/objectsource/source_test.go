@@ -207,12 +207,12 @@ func TestAbsentKeyReadsNoFrames(t *testing.T) {
 
 func TestOnlySequentialReadersShareTheReadAhead(t *testing.T) {
 	const limitBytes, readBytes = 100, 10
-	table := readerTable{readers: map[readerKey]sequentialReader{}}
+	var table readerTable
 	read := func(log ids.LogID, number uint64) []uint64 {
 		blocks := store.Extent{Start: store.Position{Byte: number * readBytes}, End: store.Position{Byte: (number + 1) * readBytes}}
-		low, high := table.advanceReader(log, atOffset(number), atOffset(number+1), blocks, limitBytes)
+		low, high := table.advanceReader(log, blocks, limitBytes)
 		return []uint64{low, high}
 	}
-	require.Equal(t, [][]uint64{{10, 10}, {20, 100}, {100, 130}}, [][]uint64{read(1, 0), read(1, 1), read(1, 2)})
-	require.Equal(t, [][]uint64{{10, 10}, {20, 70}, {130, 130}}, [][]uint64{read(2, 0), read(2, 1), read(1, 3)})
+	require.Equal(t, [][]uint64{{10, 10}, {20, 60}, {60, 60}, {60, 110}}, [][]uint64{read(1, 0), read(1, 1), read(1, 1), read(1, 2)})
+	require.Equal(t, [][]uint64{{10, 10}, {20, 60}, {60, 80}, {110, 110}}, [][]uint64{read(2, 0), read(2, 1), read(2, 2), read(1, 3)})
 }

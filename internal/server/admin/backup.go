@@ -101,7 +101,7 @@ func (b *statusBuilder) addBackup() {
 			b.addProblem(severityInfo, "backup", name, logList{}, "%s: %s", name, backup.Error)
 		}
 		if backup.GetEvictionError() != "" {
-			b.addProblem(severityWarning, "eviction", name, logList{}, "%s %s", name, backup.EvictionError)
+			b.addProblem(severityWarning, "uploaded-history", name, logList{}, "%s %s", name, backup.EvictionError)
 		}
 		if count := backup.GetDependentLogCount(); count > 0 {
 			b.response.HasBackup = false

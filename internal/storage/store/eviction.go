@@ -2,8 +2,8 @@ package store
 
 import "math"
 
-// maxEvictedSegments bounds the files that one eviction removes.
-const maxEvictedSegments = 1 << 15
+// maxEvictedSegments bounds the files that one eviction removes, for which the checkpoints of its log wait.
+const maxEvictedSegments = 4096
 
 // FindEvictionEnd returns the end of the closed segments from start on that have about sizeBytes, and pass neither limit.Byte
 // nor limit.Offset. They are either all local, or one missing range. It returns start if there is none.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
@@ -455,5 +456,43 @@ func TestRecoveryWithoutAWALKeepsEvictedRecords(t *testing.T) {
 		require.Greater(t, len(recovered), 150)
 		require.Equal(t, expected[:len(recovered)], recovered)
 		verifyBackup(t, c)
+	})
+}
+
+func TestKafkaConsumerReadsManyEvictedLogsFromASlowStore(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 1}, 0, func(t *testing.T, c *virtual.Cluster) {
+		logs := []string{"a", "b", "c", "d", "e", "f"}
+		c.CreateLogs(1, logs...)
+		expected := map[string][]client.StoredRecord{}
+		for _, log := range logs {
+			appendHistory(t, c, log, 2)
+			expected[log] = readRecords(t, c, log)
+		}
+		waitForEviction(t, c, "f", expected["f"][50].Offset)
+		restartWithLimit(c, 0)
+		c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+			time.Sleep(200 * time.Millisecond)
+			upstream.ServeHTTP(writer, request)
+		})
+		middle := expected["a"][20]
+		offsets := map[string]map[int32]kgo.Offset{"a": {0: kgo.NewOffset().AfterMilli(middle.Timestamp.UnixMilli())}}
+		expected["a"] = expected["a"][20:]
+		for _, log := range logs[1:] {
+			offsets[log] = map[int32]kgo.Offset{0: kgo.NewOffset().AtStart()}
+		}
+		consumer := c.NewKafkaClient("consumer", kgo.ConsumePartitions(offsets), kgo.FetchMaxPartitionBytes(50_000))
+		defer consumer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		for remainingCount := len(logs)*2*roundRecordCount - 20; remainingCount > 0; {
+			fetches := consumer.PollFetches(ctx)
+			require.NoError(t, fetches.Err())
+			for record := range fetches.RecordsAll() {
+				next := expected[record.Topic][0]
+				require.Equal(t, next.Offset, uint64(record.Offset))
+				require.Equal(t, next.Value, record.Value)
+				expected[record.Topic], remainingCount = expected[record.Topic][1:], remainingCount-1
+			}
+		}
 	})
 }
