@@ -130,11 +130,14 @@ func (f *frameCopier) copyRange(ctx context.Context, c *capture, from store.Posi
 	for isFirst := true; isFirst || (from.Byte < c.mark.Byte && !f.isFull()); isFirst = false {
 		chunk, err := f.readChunk(ctx, c, from)
 		// The log may have trimmed records while it had no backup. An internal log always does.
-		if err == nil && chunk.Start != from && (!isFirst || chunk.Start.Offset > c.firstOffset || chunk.Start.Byte > c.mark.Byte) {
+		if err == nil && chunk.Start != from && (chunk.Start.Offset > c.firstOffset || chunk.Start.Byte > c.mark.Byte) {
 			err = fmt.Errorf("%w: the replica has no records from offset %d to %d", store.ErrTrimmed, from.Offset, chunk.Start.Offset)
 		}
 		if err != nil {
 			return sequencer.UploadMark{}, err
+		}
+		if chunk.Start != from && !isFirst {
+			break // A range has no gap.
 		}
 		f.builder.AddFrames(c.log, c.history, c.time, chunk)
 		from = chunk.End

@@ -3,6 +3,7 @@ package objectsource
 // This file finds how far a retention reaches.
 
 import (
+	"cmp"
 	"context"
 	"sort"
 	"time"
@@ -27,29 +28,25 @@ func (s stream) findBoundary(ctx context.Context, q query.Query) (answer query.A
 	isPast := func(b store.Boundary) bool {
 		return b.Byte > s.EndByte || (b.Progress != store.Progress{} && q.Trim.MustKeep(convertBoundary(b)))
 	}
-	// The objects up to lowByte have expired, and kept has a later frame that has not.
+	// The objects up to lowByte have expired. kept has a later frame that has not, and is the first intact object from highByte on.
 	var kept *bucket.BlockIndex
-	var lowByte, stepBytes uint64
+	var lowByte, highByte, stepBytes uint64
 	for probe := atOffset(q.From); ; {
-		var x *bucket.BlockIndex
-		err := s.useCopy(ctx, probe, func(r bucket.Range, _ listing) (err error) {
-			x, err = s.loadIndex(ctx, r)
-			return err
-		})
+		x, err := s.loadIndexFrom(ctx, probe)
 		if err != nil {
 			return query.Answer{}, err
 		}
 		if end := x.Blocks[len(x.Blocks)-1].End; !isPast(end) {
 			answer.Last, lowByte, stepBytes = convertBoundary(end), end.Byte, 2*stepBytes+end.Byte-x.Start.Byte
 		} else {
-			kept = x
+			kept, highByte = x, min(x.Start.Byte, probe.value)
 		}
 		if kept == nil && lowByte >= s.EndByte {
 			return query.Answer{Offset: s.EndOffset, Last: answer.Last}, nil
 		} else if kept == nil {
 			probe = atByte(min(lowByte+stepBytes/2, s.EndByte-1))
-		} else if probe.isByte && kept.Start.Byte > lowByte {
-			probe = atByte((lowByte + kept.Start.Byte) / 2)
+		} else if probe.isByte && highByte > lowByte {
+			probe = atByte((lowByte + highByte) / 2)
 		} else {
 			break
 		}
@@ -77,4 +74,22 @@ func (s stream) findBoundary(ctx context.Context, q query.Query) (answer query.A
 	}
 	answer.Offset = s.EndOffset
 	return answer, err
+}
+
+// loadIndexFrom returns the index of the object that has t. If that is lost, it takes the next, so that retention passes the loss.
+func (s stream) loadIndexFrom(ctx context.Context, t target) (x *bucket.BlockIndex, err error) {
+	err = s.useCopy(ctx, t, func(r bucket.Range, _ listing) (err error) {
+		x, err = s.loadIndex(ctx, r)
+		return err
+	})
+	if !IsLoss(err) {
+		return x, err
+	}
+	ranges, listErr := s.listAround(ctx, func(r bucket.Range) bool { return t.isBefore(r.End) })
+	for _, r := range ranges {
+		if IsLoss(err) && t.isBefore(r.Start) && r.Start.Byte < s.EndByte {
+			x, err = s.loadIndex(ctx, r)
+		}
+	}
+	return x, cmp.Or(listErr, err)
 }

@@ -184,6 +184,12 @@ func TestLostObjectFailsEveryQueryThatNeedsIt(t *testing.T) {
 		_, err := h.resolve(t, q)
 		require.ErrorIs(t, err, bucket.ErrGap, "kind=%d", q.Kind)
 	}
+	for expiredCount, expectedCount := range map[uint64]uint64{100: 100, 130: 120, 170: 170} {
+		trim := sequencer.TrimSearchFields{Retention: sequencer.Retention{MaxBytes: 1000}, MaxOffset: math.MaxUint64, TotalBytes: 1000 + expiredCount}
+		answer, err := h.resolve(t, query.Query{Kind: query.FindBoundary, Trim: trim.Search()})
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, answer.Last.TotalBytes, "retention passes the loss")
+	}
 	whole := store.Extent{Start: h.positions[0], End: h.positions[frameCount]}
 	reached, err := h.CheckFrames(t.Context(), locations, whole)
 	require.ErrorIs(t, err, bucket.ErrGap)

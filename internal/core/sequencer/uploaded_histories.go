@@ -15,6 +15,8 @@ type UploadedHistory struct {
 	Generation         uint32
 	Nonce              uint64
 	EndByte, EndOffset uint64
+	// IsOrigin means that the objects are those of the log from which this one was restored.
+	IsOrigin bool
 }
 
 // ListUploadedHistories returns the present history, and then a former one whose objects reach further. A forced recovery
@@ -41,6 +43,15 @@ func (s *logState) describePresentUploads() UploadedHistory {
 	}
 }
 
+// findOwnUploadedOffset returns how far the log's own segment objects reach. Those of a former history count, so that a trim
+// can pass a lost one, at which the copy would stop for good.
+func (s *logState) findOwnUploadedOffset() uint64 {
+	if s.formerUploads.IsOrigin {
+		return s.uploads.Segment.Offset
+	}
+	return max(s.uploads.Segment.Offset, s.formerUploads.EndOffset)
+}
+
 // selectLongestUploads returns the formerUploads of the next history.
 func (s *logState) selectLongestUploads() UploadedHistory {
 	if present := s.describePresentUploads(); present.EndByte > s.formerUploads.EndByte {
@@ -62,7 +73,7 @@ func (s *logState) FormerUploads() UploadedHistory { return s.formerUploads }
 // SetOrigin follows EndHistory. The objects of the source's history have the stream up to end, and the log's tail objects continue
 // there while its segment objects copy them.
 func (s *AppliedState) SetOrigin(generation uint32, nonce uint64, end UploadMark) {
-	s.formerUploads = UploadedHistory{Generation: generation, Nonce: nonce, EndByte: end.Byte, EndOffset: end.Offset}
+	s.formerUploads = UploadedHistory{Generation: generation, Nonce: nonce, EndByte: end.Byte, EndOffset: end.Offset, IsOrigin: true}
 	s.uploads = Uploads{Tail: end}
 }
 
@@ -103,7 +114,11 @@ func appendUploadedHistory(data []byte, history *UploadedHistory) []byte {
 	if history.EndByte == 0 {
 		return data
 	}
-	return appendVarints(data, uint64(history.Generation), history.Nonce, history.EndOffset)
+	var isOrigin uint64
+	if history.IsOrigin {
+		isOrigin = 1
+	}
+	return appendVarints(data, uint64(history.Generation), history.Nonce, history.EndOffset, isOrigin)
 }
 
 func (d *stateDecoder) readUploadedHistory() UploadedHistory {
@@ -111,5 +126,5 @@ func (d *stateDecoder) readUploadedHistory() UploadedHistory {
 	if endByte == 0 {
 		return UploadedHistory{}
 	}
-	return UploadedHistory{EndByte: endByte, Generation: uint32(d.readUint()), Nonce: d.readUint(), EndOffset: d.readUint()}
+	return UploadedHistory{EndByte: endByte, Generation: uint32(d.readUint()), Nonce: d.readUint(), EndOffset: d.readUint(), IsOrigin: d.readUint() != 0}
 }

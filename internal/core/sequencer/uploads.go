@@ -102,7 +102,7 @@ func (s *logState) recordUploads(payload *Payload) {
 // records that only tail objects have must stay there. So must those whose keys no key object has.
 func (s *logState) limitToUploads(trimLimit uint64, policy Policy) uint64 {
 	if policy.WaitsForUploads {
-		return min(trimLimit, s.uploads.Segment.Offset, s.FindFirstUnsavedKeyOffset())
+		return min(trimLimit, s.findOwnUploadedOffset(), s.FindFirstUnsavedKeyOffset())
 	}
 	return trimLimit
 }

@@ -34,7 +34,7 @@ const (
 func runWithEviction(t *testing.T, options virtual.Options, localBytes config.ByteSize, test func(*testing.T, *virtual.Cluster)) {
 	options.Configure = func(settings *config.Node) {
 		settings.Eviction = config.Eviction{IsEnabled: true, LocalHistoryBytes: localBytes}
-		settings.RepairAfter = 20 * time.Second
+		settings.RepairAfter, settings.FaultInjection = 20*time.Second, options.NodeCount == 1
 	}
 	runWithBackup(t, options, test)
 }
@@ -255,11 +255,16 @@ func TestEvictionFreesAFullDisk(t *testing.T) {
 		c.ObjectStore.SetFault(rejectWrites)
 		appendHistory(t, c, "log", 4)
 		expected := readRecords(t, c, "log")
+		// Apply does not reach the entry of the upload, as when its buffer is full.
+		faults := &weirv1.Faults{ApplyBytesPerSecond: new(uint64(1)), Log: "log"}
+		_, err := c.Admin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n1", Faults: faults})
+		require.NoError(t, err)
+		appendValues(t, c, "log", 0, 3, 5000)
 		c.Nodes[0].Disk.SetFull(true)
 		time.Sleep(maxLoss)
 		c.ObjectStore.SetFault(storetest.Forward)
 		waitForEviction(t, c, "log", expected[16].Offset)
-		require.Equal(t, expected, readRecords(t, c, "log"))
+		require.Equal(t, expected, readRecords(t, c, "log")[:len(expected)])
 	})
 }
 
@@ -494,5 +499,28 @@ func TestKafkaConsumerReadsManyEvictedLogsFromASlowStore(t *testing.T) {
 				expected[record.Topic], remainingCount = expected[record.Topic][1:], remainingCount-1
 			}
 		}
+	})
+}
+
+func TestRetentionPassesALostObjectThatStopsTheCopyOfAFormerHistory(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 6)
+		expected := readRecords(t, c, "log")
+		waitForEviction(t, c, "log", expected[250].Offset)
+		c.ObjectStore.SetObject(listSegmentObjects(t, c, "log")[1], nil)
+		rollBack(t, c, copyDisks(t, c), "log")
+		require.Contains(t, getStatus(t, c).String(), "cannot upload")
+
+		retentionBytes := uint64(150 * historyValueBytes)
+		_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "log", RetentionBytes: &retentionBytes, Confirm: true})
+		require.NoError(t, err)
+		time.Sleep(3 * maxLoss)
+		require.NotContains(t, getStatus(t, c).String(), "cannot upload")
+		verifyBackup(t, c)
+		c.Client = c.NewClient("later")
+		retained := readRecords(t, c, "log")
+		require.InDelta(t, 148, len(retained), 2)
+		require.Equal(t, expected[len(expected)-len(retained):], retained)
 	})
 }
