@@ -1,0 +1,100 @@
+# Evicting uploaded history, and reading it from objects
+
+Ninety days of the target need 933 TB of local disks, and the repair of a lost machine copied all of its part. The [backup](backup.md) already has those records.
+So a replica may drop what the segment objects have, and a new one need not fetch it. The danger is that an absence passes for a trim, and removes the records everywhere.
+
+Eviction is behind `config.evictionSwitch`. Reading from objects, their audit and the repair from them are always on.
+
+## Where an evicted range lives
+
+| Option | Why not, or why |
+|---|---|
+| A [missing range](missing-ranges.md), as first designed | Not built. H1, H3, the fill, the hand-over and the status would each need an exception. A whole snapshot could not cross it, and a forced recovery would drop it |
+| A manifest entry for each evicted segment | Not built. 128 MB for a year of the busiest log on each replica, and a new replica would have to fetch it |
+| **The store begins after the log's first offset** | Chosen. It has no file and no heap. Tails and whole snapshots already begin at the source's first byte, so the protocol is unchanged |
+
+The price is that every place which read the store's start as a trim had to be found:
+
+| Place | Now |
+|---|---|
+| The install of a snapshot | Accepts a later start only up to the source's or its own, and below the committed mark |
+| A checkpoint without a frame of version 2 | Is written in version 4, because the older ones decode their start as a trim |
+| The manifest's first offset | Records the log's |
+| The search for a retention's boundary | Asks the objects unless a local frame has expired |
+| A salvage | Keeps the prefix that the replica's state shows. Without a WAL it finds the history whose frames reach the store's first hash. If the store does not answer, the recovery asks the operator, as for lost files |
+| An archive | Gets a second one, which a background job fills from the objects |
+
+The seeded runs found the last two. A cut-off majority had evicted acknowledged records that its archive then lacked. And a recovery from a store without a replica offered only to lose all that it had evicted.
+
+## What permits an eviction
+
+A replica takes the oldest sealed segments below the committed segment mark, and below the keys that are recent or in no key object. It reads the store's identity, and then all those frames from the
+objects to the same hash (H4). It writes its durable checkpoint again with the later start, so it also frees a full disk, on which apply never reaches the mark's entry.
+
+A new replica reads only a listing and the last block, and then drops its missing range. Otherwise its time would grow with the history. So that nobody relies on an unread object, the uploader reads each one back.
+If the check fails, the replica fetches the range from its peers as before. A replica that returns after its source has evicted beyond its end relies on that source's check, and drops its own older frames.
+
+By default a node keeps half of the space that nothing else uses. A fraction of the disk's size would ignore key files and other programs.
+
+## Another history
+
+A forced recovery clears the marks. The state now keeps the old one, and the uploader copies the former objects through the source that serves reads.
+
+Continuing at the old mark would save that copy, but the collector and the restore would have to follow a chain of histories. With the copy, "a checkpoint covers all before it in its history" still holds.
+It costs a backup that is out of date, and no further eviction in that log, until the copy ends. At 200 MB/s that is 25 minutes for the mean log, and four days for the busiest.
+
+A lost object stopped that copy for good, and with it the retention that could have passed it. Retention now counts the former mark, and its search skips a lost object.
+
+## Reads
+
+A node remembers nothing about a log's objects. Their names have offsets, the last timestamp and the highest event time, so a listing finds one, after a binary search over the groups of 16 GiB.
+The object has an index of its blocks of 1 MiB, and a filter of its keys. Separate `.idx` objects would have doubled the PUTs, and objects do not end where segments do.
+
+One cache of 1/64 of the memory limit has listings, indexes and blocks. The shares summed to 255/256, so it took that from the group commit, which is capped far below its share by default.
+
+The search for a retention's boundary answers with the end of an object as the next one. A search every minute would have cost about $4,800 a month. Evicted records therefore expire in steps of one object.
+
+## Measurements
+
+SeaweedFS 4.18, the nodes, a proxy and the clients shared four cores and a tmpfs of a machine with a load average of about 40. CPU steal was below 1%. All load is open loop, and was read back.
+
+| One reader of 1.6 GB in pages of 1 MiB, 50 ms added to each request, beside 2,000 appends/s | MB/s | Misses, p99 of the appends |
+|---|---|---|
+| The other replicas are asked first | 170, 184, 208 | None, 5 to 9 ms |
+| The objects are asked first, and the replicas after 250 ms | 220, 224, 234 | None, 5 to 6 ms |
+
+The leader used most of one core. The first version recognised a sequential reader by its next offset, which a Kafka fetch that uses part of an answer never matches.
+
+| A million segments of one record in one log, appended at 4,000 a second | First append after a kill | Live heap | Oldest key | Absent key |
+|---|---|---|---|---|
+| 224,000 of them local | 0.94, 1.01, 1.10 s | 6 MiB | 1.66 s | 1.39, 1.34 s |
+| All evicted, in 93 objects | 0.13 s | 10 MiB | 0.13 s | 0.003 s, cached |
+| The same with 50 ms added to each request | 0.15 s | 11 MiB | 0.93 s | 0.003 s, cached |
+
+No append missed, with a p99 of 8 ms. That program had a minimum segment size of 512 bytes, because a million of 64 KiB did not fit the machine. At 10,000 segments a second, steps of 1,024 segments fell behind
+the writers, since each waits for a checkpoint. With steps of 32,768, at 5,000 a second, the checkpoints waited for the removal of the files, and appends got `BUSY`. A step now has at most 4,096.
+
+## Lookups
+
+A lookup is linear: about 6 µs for each local segment with a warm cache, down from 17 since 16 goroutines read the filters, and two requests for each object, 64 at a time. Calculated for 50 ms, that is
+10 GB of history a second. The table above meets the target only because its segments are tiny. A real million is 4 million objects.
+
+A lookup now runs in parts, so it keeps its deadline and lets other reads pass. Making it fast needs a second level: one object for each group with the filters of its objects, partitioned by
+key hash, so that one ranged request covers 16 GiB. That is not built.
+
+## Lost and damaged objects
+
+| Fault | Found by | Repair |
+|---|---|---|
+| A tail object is lost | Its node lists its own, every 30 s to 9 minutes | Each replica with an uncovered tail uploads a segment object |
+| A segment object is lost | Every 2 minutes a node lists those of its next replica. An eviction | Any replica uploads the frames again, and then a checkpoint |
+| A segment object is damaged | That audit reads one random segment's objects. An eviction | The same |
+| A frame is damaged on every replica | A read or a scrub | From a segment object, or else from the tail objects, whose directories a background job reads |
+
+The audit has a fixed rate of requests, calculated at about $20 a month for 60 nodes. Reading all local history daily would have cost thousands for quiet logs, whose objects are small.
+A damaged tail object is not noticed; the next segment object replaces it within 3 hours.
+
+## Tests
+
+A third of the seeds evict, each node with its own limit, and `lose-object` removes an object that every replica still has. Three mutations fail seeds: an eviction that trims, one that reads
+no object, and a history that forgets the former. Fourteen more each fail a test of `test/virtual/backup`, one of them only after that test stalled apply.
