@@ -96,6 +96,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The Kafka listener](kafka-listener.md)
 - [Producers' timestamps and commits' metadata](kafka-timestamps.md)
 - [Compressed batches, and Fetch](compressed-batches.md)
+- [Kafka's names, topic configurations, DeleteRecords and refusals](kafka-administration.md)
 - [Kafka consumer groups](kafka-groups.md)
 - [Duplicates from Kafka's idempotent producers](kafka-duplicates.md)
 - [Deadlines of Kafka producers when a node freezes](kafka-deadlines.md)
