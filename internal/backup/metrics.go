@@ -11,6 +11,8 @@ var (
 		"Age of the oldest committed record that is not in the object store, in the logs that the node leads.", nil, nil)
 	failingMetric = prometheus.NewDesc("weir_backup_failing",
 		"1 while the node's uploads fail, or it lacks the object store of its cluster.", nil, nil)
+	dependentLogsMetric = prometheus.NewDesc("weir_backup_dependent_logs",
+		"Restored logs that the node leads, and that still read their history from their source.", nil, nil)
 	requestsMetric = prometheus.NewDesc("weir_backup_requests_total",
 		"Requests to the node's own object store, with every retry.", []string{"method"}, nil)
 	failedRequestsMetric = prometheus.NewDesc("weir_backup_failed_requests_total", "Those of them without a definite answer.", nil, nil)
@@ -22,7 +24,7 @@ var (
 // Describe implements prometheus.Collector.
 func (s *Service) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		pendingAgeMetric, failingMetric, requestsMetric, failedRequestsMetric, writtenBytesMetric, replacedBytesMetric,
+		pendingAgeMetric, failingMetric, dependentLogsMetric, requestsMetric, failedRequestsMetric, writtenBytesMetric, replacedBytesMetric,
 	} {
 		descriptions <- description
 	}
@@ -33,6 +35,7 @@ func (s *Service) Collect(metrics chan<- prometheus.Metric) {
 	status := s.GetRecentStatus()
 	metrics <- prometheus.MustNewConstMetric(pendingAgeMetric, prometheus.GaugeValue, status.GetOldestPendingSeconds())
 	metrics <- prometheus.MustNewConstMetric(failingMetric, prometheus.GaugeValue, float64(min(len(status.GetError()), 1)))
+	metrics <- prometheus.MustNewConstMetric(dependentLogsMetric, prometheus.GaugeValue, float64(status.GetDependentLogCount()))
 	var counts objectstore.Counts
 	if store := s.store.Load(); store != nil {
 		counts = (*store).Counts()

@@ -143,3 +143,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The backup lacks records of {{ $labels.instance }} that are {{ $value | humanizeDuration }} old"
+      - alert: WeirBackupObjectsLost
+        expr: increase(weir_backup_replaced_bytes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has uploaded records again, because the object store had lost or damaged them"

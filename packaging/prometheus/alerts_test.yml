@@ -21,6 +21,7 @@ tests:
       - {series: 'weir_elections_total{job="weir",instance="n1"}', values: 0x5 40x25}
       - {series: 'weir_store_repaired_bytes_total{job="weir",instance="n1"}', values: 0x30}
       - {series: 'weir_certificate_expiry_timestamp_seconds{job="weir",instance="n1"}', values: 60000000x30}
+      - {series: 'weir_backup_replaced_bytes_total{job="weir",instance="n1"}', values: 0x30}
       - {series: 'weir_logs_with_one_history_copy{job="weir",instance="n1"}', values: 0x5 40x2 0x22}
       - {series: 'weir_key_file_growth_bytes{job="weir",instance="n1"}', values: 2000000000x30}
       - {series: 'weir_key_unfiltered_logs{job="weir",instance="n1"}', values: 0x5 2x2 0x22}
@@ -31,7 +32,7 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: []}
 
-  - name: lasting faults fire all 24 alerts
+  - name: lasting faults fire all 25 alerts
     interval: 1m
     input_series:
       - {series: 'up{job="weir",instance="n2"}', values: 0x30}
@@ -54,13 +55,14 @@ tests:
       - {series: 'weir_elections_total{job="weir",instance="n1"}', values: 0+10x30}
       - {series: 'weir_store_repaired_bytes_total{job="weir",instance="n1"}', values: 0x5 4096x25}
       - {series: 'weir_certificate_expiry_timestamp_seconds{job="weir",instance="n1"}', values: 86400x30}
+      - {series: 'weir_backup_replaced_bytes_total{job="weir",instance="n1"}', values: 0x5 4096x25}
       - {series: 'weir_logs_with_one_history_copy{job="weir",instance="n1"}', values: 7x30}
       - {series: 'weir_backup_requests_total{job="weir",instance="n1"}', values: 0x30}
       - {series: 'weir_backup_failing{job="weir",instance="n1"}', values: 1x30}
       - {series: 'weir_backup_oldest_pending_seconds{job="weir",instance="n1"}', values: 0+60x30}
       - {series: 'weir_replicas_diverged{job="weir",instance="n1"}', values: 1x30}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 24}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 25}]}
     alert_rule_test:
       - alertname: WeirSlowApply
         eval_time: 30m
