@@ -54,7 +54,8 @@ A new client used to connect to all its servers. It now tries one, which costs 0
 restart on an overloaded machine (109 and 134, against 259 and 515), but a frozen server would then cost a deadline. Four times the CPU share for handshakes changed nothing.
 
 All tokens shared the queue of a link, and a rate limit counts only on the leader. So a token that was limited to one append per second made 4 of another's 10 appends `busy`, by
-sending 125 MiB/s into a link of 40 MiB/s. A token now gets a third of the memory on one link, and the link half. Its appends still delay the others by the length of that queue.
+sending 125 MiB/s into a link of 40 MiB/s. A token now gets a third of the memory on one link, and the link half. Its appends still delayed the others by the length of that queue, 237 ms in that test.
+Each link now applies the leader's rate limit too, which leaves under 20 ms. A token without a limit still delays the others, because most of the queue is in gRPC's window, where nothing can overtake.
 
 ## The cost
 
@@ -68,6 +69,9 @@ On six nodes, forwarding fills batches. On 60 nodes at 100,000 appends/s, an ent
 
 So a few hundred publishers must not stay on the entry path. An entry node now estimates their number from its own share, and up to 600 connect directly from 10 appends/s on. That was not measured on
 those machines. They still start through an entry node, because a node cannot tell the first of 3,000 from the first of 300. At 100,000/s, 300 publishers missed 3,800 appends while they changed paths.
+
+With 1,500 publishers at 12,000/s on three one-core nodes, an entry node spent about 35% of its time on reading, answering and waking for its publishers, and about 5% on gRPC for its links.
+The framing of the clients' streams would save only a part of the latter, and was not built.
 
 ## Appends without a number
 

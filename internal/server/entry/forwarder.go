@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/node/shard"
 )
 
 const (
@@ -100,7 +101,8 @@ func (f *Forwarder) getTime() time.Duration { return time.Since(f.startTime) }
 // Forward sends request, which its publisher sent at sendTime, to the leader of its log, and gives sink exactly one result.
 // It never blocks. It modifies request, and keeps no reference to it.
 func (f *Forwarder) Forward(request *weirv1.StreamAppend, sendTime time.Time, sink node.AppendSink) {
-	log := f.config.Cluster.Catalog().Log(ids.LogID(request.LogId))
+	state := f.config.Cluster.Catalog()
+	log := state.Log(ids.LogID(request.LogId))
 	f.mutex.Lock()
 	defer f.unlock()
 	source := origin{sink: sink, requestID: request.RequestId, log: ids.LogID(request.LogId), arrivalTime: f.getTime()}
@@ -124,6 +126,8 @@ func (f *Forwarder) Forward(request *weirv1.StreamAppend, sendTime time.Time, si
 		case target.unsentBytes > linkThreshold.ComputeLimit(freeBytes),
 			target.unsentTokenBytes[request.TokenHash] > tokenThreshold.ComputeLimit(freeBytes):
 			f.failAppend(source, errNoMemory)
+		case !target.rates.AllowRequest(state.TokenByHash(request.TokenHash), state):
+			f.completeAppend(source, node.AppendResult{Err: shard.ErrRateLimit})
 		default:
 			target.queueAppend(request, sendTime.Sub(f.startTime), source)
 		}

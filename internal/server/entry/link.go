@@ -19,6 +19,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/nodeclock"
 	"github.com/saltmarsh/weir/internal/server/forward"
+	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
@@ -50,7 +51,9 @@ type link struct {
 	// service is set before isReady.
 	service weirv1.LogServiceClient
 	clock   nodeclock.Clock
-	wakeup  chan struct{}
+	// rates applies the rate limits of the other node, so that the appends that it would refuse delay no others.
+	rates  security.RateLimiters
+	wakeup chan struct{}
 
 	// isReady is true from the first response to the end of the call.
 	isReady, isPolling, needsProbe bool

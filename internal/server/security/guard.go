@@ -40,7 +40,7 @@ type CatalogSource interface {
 type Guard struct {
 	source       CatalogSource
 	synchronizer *synchronizer
-	rates        rateLimiters
+	rates        RateLimiters
 	firstRefresh sync.Once
 	// refreshed is closed when the refresh that firstRefresh starts has ended.
 	refreshed chan struct{}

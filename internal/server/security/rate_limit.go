@@ -9,8 +9,8 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
-// rateLimiters holds the token buckets of the tokens that have a rate limit and were used on this node.
-type rateLimiters struct {
+// RateLimiters holds the token buckets of the tokens that have a rate limit and were used. The zero value is empty.
+type RateLimiters struct {
 	mutex sync.Mutex
 	// byHash is keyed by catalog.Token.Hash.
 	byHash map[string]*rate.Limiter
@@ -21,13 +21,15 @@ type rateLimiters struct {
 // AllowRequest counts one append or read of caller, unless it would exceed the token's rate limit on this node. A token can
 // save up the requests of one second.
 func (g *Guard) AllowRequest(caller Caller) bool {
-	if caller.token == nil || caller.token.RateLimit == 0 {
-		return true
-	}
-	return g.rates.findLimiter(caller.token, g.source.Catalog()).Allow()
+	return caller.token == nil || g.rates.AllowRequest(caller.token, g.source.Catalog())
 }
 
-func (r *rateLimiters) findLimiter(token *catalog.Token, state *catalog.State) *rate.Limiter {
+// AllowRequest is that of Guard for token, which may be nil.
+func (r *RateLimiters) AllowRequest(token *catalog.Token, state *catalog.State) bool {
+	return token == nil || token.RateLimit == 0 || r.findLimiter(token, state).Allow()
+}
+
+func (r *RateLimiters) findLimiter(token *catalog.Token, state *catalog.State) *rate.Limiter {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if limiter := r.byHash[token.Hash]; limiter != nil {

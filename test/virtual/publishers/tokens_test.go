@@ -14,7 +14,15 @@ import (
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
-func TestTokenThatFillsTheLinkToALeaderLeavesRoomForOthers(t *testing.T) {
+func TestTokenThatFillsTheLinkToALeaderLeavesRoomForOthers(t *testing.T) { floodLink(t, 0) }
+
+func TestTokenAboveItsRateLimitDelaysNoOtherOnTheLinkToALeader(t *testing.T) {
+	require.Less(t, floodLink(t, 1), 20*time.Millisecond)
+}
+
+// floodLink sends three times what the link from an entry node to a leader carries, with a token that has rateLimit. It requires
+// that another token's appends succeed, and returns their highest latency.
+func floodLink(t *testing.T, rateLimit uint32) (maxLatency time.Duration) {
 	const linkBytesPerSecond, floodAppendBytes, floodClientCount = 40 << 20, 128 << 10, 100
 	virtual.Run(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, testLog)
@@ -25,7 +33,7 @@ func TestTokenThatFillsTheLinkToALeaderLeavesRoomForOthers(t *testing.T) {
 		c.Network.SetLinks([]string{publisherHost}, virtual.ListNames(c.ListOthers(entry)...), network.Conditions{IsRefusing: true})
 		c.Network.SetLink(entry.Name, leader.Name, network.Conditions{BytesPerSecond: linkBytesPerSecond})
 		token, err := c.Admin().CreateToken(t.Context(), &weirv1.CreateTokenRequest{
-			Name: "flood", Grants: []*weirv1.Grant{{Right: weirv1.Right_RIGHT_APPEND}}, RateLimit: 1,
+			Name: "flood", Grants: []*weirv1.Grant{{Right: weirv1.Right_RIGHT_APPEND}}, RateLimit: rateLimit,
 		})
 		require.NoError(t, err)
 		publisher := newClientOf(c, entry, client.WithoutRetries())
@@ -51,13 +59,16 @@ func TestTokenThatFillsTheLinkToALeaderLeavesRoomForOthers(t *testing.T) {
 		}
 		var failures []error
 		for range 10 {
+			startTime := time.Now()
 			if _, err := publisher.Append(t.Context(), testLog, client.Record{}); err != nil {
 				failures = append(failures, err)
 			}
+			maxLatency = max(maxLatency, time.Since(startTime))
 			time.Sleep(33 * time.Millisecond)
 		}
 		flood.Wait()
 		require.Positive(t, failureCount.Load())
 		require.Empty(t, failures)
 	})
+	return maxLatency
 }
