@@ -74,6 +74,9 @@ func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error)
 	if err != nil || !state.Sequencer.HasHistory(state.Term) {
 		return nil, err
 	}
+	if state.Sequencer.ForgetIdleProducers() {
+		saved = state.CreateCheckpoint()
+	}
 	c := &capture{
 		log: log, history: bucket.History{Generation: raft.GetTermGeneration(state.Term), Nonce: state.Sequencer.HistoryNonce()},
 		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -75,6 +76,27 @@ func (s *logState) ComputeUploadHash() uint64 {
 		data = append(append(data, name...), cursor.metadata...)
 	}
 	return xxh3.Hash(data)
+}
+
+// A backup has the producers that a log has used within backupProducerAge, and at least its minBackupProducers last ones of each kind.
+const (
+	backupProducerAge  = 30 * time.Second
+	minBackupProducers = 256
+)
+
+// ForgetIdleProducers evicts from a copy of the state the producers that a backup omits, as a quota would. It reports whether there
+// were any. Thousands of them would outweigh the records in each tail object.
+func (s *AppliedState) ForgetIdleProducers() (isChanged bool) {
+	t := &s.producers
+	for t.count > minBackupProducers && t.getLongestIdleTime(s.logTime) >= backupProducerAge {
+		t.evictOldest()
+		isChanged = true
+	}
+	for t.recordProducers.count > minBackupProducers && t.recordProducers.getLongestIdleTime(s.logTime) >= backupProducerAge {
+		t.recordProducers.evictOldest()
+		isChanged = true
+	}
+	return isChanged
 }
 
 // EndHistory prepares a restored state for another cluster, whose first entry then begins a history and sets all settings.

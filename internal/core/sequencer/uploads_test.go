@@ -42,3 +42,25 @@ func TestRetentionWaitsForSegmentObjects(t *testing.T) {
 	require.Equal(t, CommandTrim, plan.Command)
 	require.EqualValues(t, 4, plan.Operand)
 }
+
+func TestBackupForgetsOnlyIdleProducersAndStoresNoRetryTwice(t *testing.T) {
+	const producerCount, recentCount = 3000, 300
+	l := createTestLog(t)
+	l.beginHistory()
+	l.commit(EncodeControl(CommandSetProducerQuota, 1<<30))
+	for id := range uint64(producerCount) {
+		if id == producerCount-recentCount {
+			require.False(t, l.applied.ForgetIdleProducers())
+			l.now += backupProducerAge
+		}
+		l.requireAppend(Header{Producer: Producer{ID: id + 1}}, "a", OutcomeStored, id)
+	}
+	wholeBytes := len(l.applied.Encode(nil))
+	require.True(t, l.applied.ForgetIdleProducers())
+	require.Less(t, len(l.applied.Encode(nil)), wholeBytes/5)
+	restored, err := RestoreState(l.applied.Encode(nil), nil)
+	require.NoError(t, err)
+	l.state = restored
+	l.requireAppend(Header{Producer: Producer{ID: producerCount - recentCount}}, "a", OutcomeProducerExpired, 0)
+	l.requireAppend(Header{Producer: Producer{ID: producerCount - recentCount + 1}}, "a", OutcomeDuplicate, producerCount-recentCount)
+}
