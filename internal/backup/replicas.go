@@ -23,6 +23,9 @@ import (
 // restoreConcurrency lets many small replicas share the syncs of their installs. Fewer read frames at a time.
 const restoreConcurrency = 128
 
+// smallReaderBytes is the memory for the restore of a log with few records. Their frames and keys take up to four times their size.
+const smallReaderBytes = 256 << 10
+
 // errHasLeader ends the restore of a replica that gets a snapshot instead.
 var errHasLeader = errors.New("the log has a leader")
 
@@ -49,7 +52,7 @@ func (s *Service) restoreReplicas(ctx context.Context) {
 	}
 }
 
-// listEmptyReplicas returns the restored logs whose local replica is running, and has neither a state nor a leader.
+// listEmptyReplicas returns the restored logs whose local replica is running, and has no state. One that must copy frames has no leader either.
 // isFinished means that all have a state.
 func (s *Service) listEmptyReplicas(local *node.Node, state *catalog.State) (empty []*catalog.Log, isFinished bool) {
 	self := s.member.NodeID()
@@ -66,7 +69,7 @@ func (s *Service) listEmptyReplicas(local *node.Node, state *catalog.State) (emp
 	local.VisitStatuses(restored, func(id ids.LogID, status replica.Status) {
 		if log := state.Log(id); status.LastIndex > 0 {
 			finishedCount++
-		} else if status.Leader == 0 && status.ID == log.ReplicaOn(self) {
+		} else if (status.Leader == 0 || log.Origin.IsInPlace) && status.ID == log.ReplicaOn(self) {
 			empty = append(empty, log)
 		}
 	})
@@ -78,7 +81,7 @@ func (s *Service) restoreLogs(ctx context.Context, local *node.Node, logs []*cat
 	sources := restore.NewSources(s.openOriginBucket, listOrigins(logs))
 	var group errgroup.Group
 	group.SetLimit(restoreConcurrency)
-	readers := semaphore.NewWeighted(int64(s.computeReaderCount()))
+	readers := semaphore.NewWeighted(int64(s.computeReaderCount()) * readerBytes)
 	for _, log := range logs {
 		group.Go(func() error {
 			if err := s.restoreReplica(ctx, local, sources, readers, log); err != nil && local.Leader(log.ID) == 0 {
@@ -94,21 +97,24 @@ func (s *Service) restoreLogs(ctx context.Context, local *node.Node, logs []*cat
 func (s *Service) restoreReplica(
 	ctx context.Context, local *node.Node, sources *restore.Sources, readers *semaphore.Weighted, log *catalog.Log,
 ) error {
-	if local.Leader(log.ID) != 0 {
-		return errHasLeader
+	// The leader's snapshots and key files come a few at a time, and the majority of each log waits for them.
+	var hasState bool
+	if err := local.InspectReplica(ctx, log.ID, false, func(r *replica.Replica) { hasState = r.Status().LastIndex > 0 }); err != nil || hasState {
+		return nil //nolint:nilerr // The replica has stopped. The next round finds it if it starts again.
 	}
 	state, err := restore.BuildState(ctx, sources, log.Origin)
 	if err != nil {
 		return err
 	}
-	if err := readers.Acquire(ctx, 1); err != nil {
+	memoryBytes := int64(min(smallReaderBytes+4*state.Sequencer.TotalBytes(), readerBytes))
+	if err := readers.Acquire(ctx, memoryBytes); err != nil {
 		return err
 	}
 	err = s.importFrames(ctx, local, log, state)
 	if err == nil {
 		err = s.restoreKeyFiles(ctx, local, log.ID, state)
 	}
-	readers.Release(1)
+	readers.Release(memoryBytes)
 	if err != nil {
 		return err
 	}
