@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -207,5 +208,28 @@ func TestClusterWithoutAStoreReadsItsSourceAndWritesNothing(t *testing.T) {
 		defer cancel()
 		_, err := rehearsal.Client.Read(ctx, "log", client.AtOffset(0), 1)
 		require.Error(t, err)
+	})
+}
+
+func TestPlanFindsAGapAmongManyTailObjects(t *testing.T) {
+	const tailCount, lostIndex = 80, 20
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		verifyBackup(t, c)
+		for number := range tailCount {
+			appendValues(t, c, "log", number, number+1, 100)
+			time.Sleep(maxLoss)
+		}
+		expected, clusterID := readValues(t, c, "log"), getClusterID(t, c)
+		c.Destroy()
+		keys := slices.Sorted(maps.Keys(selectObjects(c, "/tails/")))
+		require.Len(t, keys, tailCount)
+		c = c.StartSuccessor()
+		restore(t, c, &weirv1.RestoreRequest{})
+		require.Equal(t, expected, readValues(t, c, "log"))
+		c.ObjectStore.SetObject(keys[lostIndex], nil)
+		response := restore(t, c, &weirv1.RestoreRequest{ClusterId: clusterID, Log: "log", NewName: "short"})
+		require.NotEmpty(t, response.Warnings)
+		require.Len(t, readValues(t, c, "short"), lostIndex)
 	})
 }

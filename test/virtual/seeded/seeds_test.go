@@ -75,6 +75,7 @@ var actions = []action{
 	{"replace-lost-majority", 1, (*scenario).replaceLostMajority},
 	{"restore-changed-cluster", 1, (*scenario).restoreChangedCluster},
 	{"undelete-log", 3, (*scenario).undeleteLog},
+	{"restore-copy", 2, (*scenario).restoreCopy},
 	{"lose-object", 3, (*scenario).loseObject},
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,48 @@ func (s *scenario) hasBackup() bool {
 	defer cancel()
 	status, _ := s.drawMember().Admin.GetBackupStatus(ctx, &weirv1.GetBackupStatusRequest{Local: true})
 	return status.GetEnabled()
+}
+
+// restoreCopy restores a log under another name beside its writers, and reads the copy after a crash, usually from its origin.
+func (s *scenario) restoreCopy() {
+	log := s.drawLog()
+	if !s.hasBackup() || log.mayTrim() {
+		return
+	}
+	s.restoreHealth()
+	if s.upgrade != nil {
+		s.upgrade.files.isRestoring.Store(true)
+		defer s.upgrade.files.isRestoring.Store(false)
+	}
+	expected := s.readRetained(s.t.Context(), log.name)
+	node, name := s.drawMember(), fmt.Sprintf("%s-restored-%d", log.name, s.getTime())
+	// The object store has faults throughout.
+	retry := func(call func(context.Context) error) { require.NoError(s.t, virtual.Retry(s.t.Context(), 5*time.Minute, call)) }
+	retry(func(context.Context) error {
+		verification, err := node.Admin.VerifyBackup(s.t.Context(), &weirv1.VerifyBackupRequest{})
+		if err == nil && verification.FailureCount > 0 {
+			err = fmt.Errorf("failures=%v", verification.Failures)
+		}
+		return err
+	})
+	retry(func(context.Context) error {
+		request := &weirv1.RestoreRequest{ObjectStore: virtual.ObjectStoreURL, Log: log.name, NewName: name, Confirm: true}
+		_, err := node.Admin.Restore(s.t.Context(), request)
+		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_ALREADY_EXISTS {
+			return nil
+		}
+		return err
+	})
+	s.drawMember().LosePower()
+	s.healFaults()
+	copied := s.readRetained(s.t.Context(), name)
+	require.GreaterOrEqual(s.t, len(copied), len(expected), "records in %s", name)
+	require.Equal(s.t, expected, copied[:len(expected)], "copy %s", name)
+	retry(func(context.Context) error {
+		_, err := node.Admin.DeleteLog(s.t.Context(), &weirv1.DeleteLogRequest{Name: name, SkipUpload: true})
+		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return nil
+		}
+		return err
+	})
 }
