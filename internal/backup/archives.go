@@ -6,8 +6,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/backup/restore"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -30,7 +35,10 @@ func (s *Service) fillArchives(ctx context.Context, target *bucket.Bucket) (firs
 }
 
 func (s *Service) fillArchive(ctx context.Context, local *node.Node, target *bucket.Bucket, id string, manifest *archive.Manifest) error {
-	locations := createLocations(target, manifest.Log, manifest.Evicted.Histories, manifest.SharedOffset)
+	locations, err := s.listArchiveLocations(ctx, target, manifest)
+	if err != nil {
+		return err
+	}
 	start, err := s.tiering.FindRetainedStart(ctx, locations)
 	if err != nil {
 		return err
@@ -42,4 +50,26 @@ func (s *Service) fillArchive(ctx context.Context, local *node.Node, target *buc
 	return local.Archives().FillEvicted(id, start, func(from store.Position) (store.Chunk, error) {
 		return s.tiering.ReadChunkFrom(ctx, locations, from)
 	})
+}
+
+// listArchiveLocations includes the origin of a restored log. After the log's deletion, only its deletion object names that.
+func (s *Service) listArchiveLocations(ctx context.Context, target *bucket.Bucket, manifest *archive.Manifest) ([]objectsource.Location, error) {
+	log := s.member.Catalog().Log(manifest.Log)
+	if log == nil {
+		deletions, err := target.ListDeletions(ctx, manifest.LogName)
+		if index := slices.IndexFunc(deletions, func(deletion bucket.Deletion) bool { return deletion.Log == manifest.Log }); index >= 0 {
+			log, err = target.ReadDeletion(ctx, deletions[index])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	histories := manifest.Evicted.Histories
+	own := slices.DeleteFunc(slices.Clone(histories), func(history sequencer.UploadedHistory) bool { return isOrigin(log, history) })
+	locations := createLocations(target, manifest.Log, own, manifest.SharedOffset)
+	if len(own) == len(histories) {
+		return locations, nil
+	}
+	origins, err := listOriginLocations(ctx, restore.NewSources(s.openOriginBucket, []*catalog.Origin{log.Origin}), log, manifest.SharedOffset)
+	return append(locations, origins...), err
 }

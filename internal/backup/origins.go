@@ -150,8 +150,7 @@ func (s *Service) releaseSources(local *node.Node) {
 }
 
 // listOriginLocations returns the objects of the origin of log and of its parents, in the order of their ends.
-func (s *Service) listOriginLocations(ctx context.Context, local *node.Node, log *catalog.Log, firstOffset uint64) ([]objectsource.Location, error) {
-	sources := s.getSources(local, log)
+func listOriginLocations(ctx context.Context, sources *restore.Sources, log *catalog.Log, firstOffset uint64) ([]objectsource.Location, error) {
 	var locations []objectsource.Location
 	for origin := range log.Origin.Ancestors {
 		index, err := sources.OpenIndex(ctx, origin)

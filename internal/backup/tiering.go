@@ -74,7 +74,7 @@ func (t *Tiering) listLocations(ctx context.Context, log ids.LogID) ([]objectsou
 		return locations, err
 	}
 	// The origin has every record that the replica lacks, so it needs no object store of its own.
-	origins, err := s.listOriginLocations(ctx, local, entry, firstOffset)
+	origins, err := listOriginLocations(ctx, s.getSources(local, entry), entry, firstOffset)
 	locations = append(locations, origins...)
 	slices.SortStableFunc(locations, func(a, b objectsource.Location) int { return cmp.Compare(a.EndByte, b.EndByte) })
 	return locations, err

@@ -181,8 +181,9 @@ func (c *Cluster) finishDeletion(
 			return delta, fmt.Errorf("%w: a recovery of the catalog undid the deletion", ErrUnavailable)
 		}
 		delta.DeleteLogs = []ids.LogID{log.ID}
-		// The replicas that a recovery dropped were not asked.
-		if (mayHaveQuorum || len(log.Recoveries) > 0) && state.FindTombstone(log.ID) == nil {
+		// The replicas that a recovery dropped were not asked. A restore has no survivor, and drops none.
+		hasSurvivor := func(recovery catalog.Recovery) bool { return recovery.Survivor != 0 }
+		if (mayHaveQuorum || slices.ContainsFunc(log.Recoveries, hasSurvivor)) && state.FindTombstone(log.ID) == nil {
 			delta.PutTombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
 		}
 		if state.ClusterVersion() < ids.ClusterVersion4 {

@@ -233,3 +233,23 @@ func TestPlanFindsAGapAmongManyTailObjects(t *testing.T) {
 		require.Len(t, readValues(t, c, "short"), lostIndex)
 	})
 }
+
+func TestForcedDeletionArchivesTheRecordsOfAnOrigin(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		c.ObjectStore.SetFault(preventCopies)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "copy", Force: true}))
+		time.Sleep(2 * maxLoss)
+		response, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+		require.NoError(t, err)
+		var recordCount uint64
+		for _, archive := range response.Nodes[0].Archives {
+			require.Empty(t, archive.Error)
+			recordCount += archive.RecordCount
+		}
+		require.EqualValues(t, 10, recordCount)
+	})
+}
