@@ -88,7 +88,7 @@ func (s *Service) finishClosingLogs(ctx context.Context) {
 		changed := s.member.CatalogChanged()
 		former := state
 		state = s.member.Catalog()
-		closing = s.updateClosingLogs(closing, former, state)
+		closing = updateLocalLogs(closing, former, state, s.member.NodeID(), func(log *catalog.Log) bool { return log.Closing })
 		delay = closingPollInterval
 		if len(closing) == 0 {
 			s.failures.recordResult(ctx, jobDeletion, nil)
@@ -104,22 +104,6 @@ func (s *Service) finishClosingLogs(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// updateClosingLogs returns the closing logs of state with a local replica. closing has those of former, which may be nil.
-func (s *Service) updateClosingLogs(closing []ids.LogID, former, state *catalog.State) []ids.LogID {
-	if former == nil {
-		for _, log := range state.Logs() {
-			closing = append(closing, log.ID)
-		}
-	} else {
-		closing = slices.AppendSeq(closing, state.ListChangedLogs(former))
-	}
-	slices.Sort(closing)
-	return slices.DeleteFunc(slices.Compact(closing), func(id ids.LogID) bool {
-		log := state.Log(id)
-		return log == nil || !log.Closing || log.Deleting || log.ReplicaOn(s.member.NodeID()) == 0
-	})
 }
 
 func (s *Service) uploadClosedLogs(ctx context.Context, local *node.Node, logs []ids.LogID) error {

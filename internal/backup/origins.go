@@ -26,6 +26,9 @@ type originTable struct {
 	// stores has the stores by URL, which permit no write. buckets has their backups by URL and cluster ID.
 	stores  map[string]objectstore.Store
 	buckets map[[2]string]*bucket.Bucket
+	// candidates has the local logs of catalog that may read their origin.
+	candidates []ids.LogID
+	catalog    *catalog.State
 	// sources has an element for each local replica that has read its origin, and may do so again.
 	sources map[ids.LogID]*restore.Sources
 }
@@ -88,16 +91,30 @@ func isOrigin(log *catalog.Log, history sequencer.UploadedHistory) bool {
 	return log != nil && log.Origin != nil && history.EndByte > 0 && history.Nonce == log.Origin.HistoryNonce
 }
 
-// listDependentLogs returns those of logs whose local replica reads from its origin.
-func listDependentLogs(local *node.Node, state *catalog.State, logs []ids.LogID) (dependent []*catalog.Log) {
-	logs = slices.DeleteFunc(logs, func(id ids.LogID) bool { return state.Log(id) == nil || state.Log(id).Origin == nil })
-	if len(logs) > 0 {
-		local.VisitStatuses(logs, func(id ids.LogID, status replica.Status) {
-			if isOrigin(state.Log(id), status.FormerUploads) {
-				dependent = append(dependent, state.Log(id))
-			}
-		})
+// listDependentLogs returns the logs whose local replica reads from its origin. It asks no replica twice that has said no.
+func (s *Service) listDependentLogs(local *node.Node) (dependent []*catalog.Log) {
+	t := &s.origins
+	t.mutex.Lock()
+	former, state := t.catalog, s.member.Catalog()
+	t.catalog, t.candidates = state, updateLocalLogs(t.candidates, former, state, s.member.NodeID(), func(log *catalog.Log) bool {
+		return log.Origin != nil && log.Origin.IsInPlace
+	})
+	candidates := slices.Clone(t.candidates)
+	t.mutex.Unlock()
+	if len(candidates) == 0 {
+		return nil
 	}
+	isCopied := map[ids.LogID]bool{}
+	local.VisitStatuses(candidates, func(id ids.LogID, status replica.Status) {
+		if isOrigin(state.Log(id), status.FormerUploads) {
+			dependent = append(dependent, state.Log(id))
+		} else if status.NextOffset > 0 {
+			isCopied[id] = true
+		}
+	})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.candidates = slices.DeleteFunc(t.candidates, func(id ids.LogID) bool { return isCopied[id] })
 	return dependent
 }
 
@@ -117,7 +134,7 @@ func (s *Service) getSources(local *node.Node, log *catalog.Log) *restore.Source
 	if sources != nil {
 		return sources
 	}
-	logs := append(listDependentLogs(local, s.member.Catalog(), slices.Collect(local.IterateLogs)), log)
+	logs := append(s.listDependentLogs(local), log)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sources[log.ID] == nil {
@@ -136,8 +153,11 @@ func (s *Service) releaseSources(local *node.Node) {
 	t.mutex.Lock()
 	logs := slices.Collect(maps.Keys(t.sources))
 	t.mutex.Unlock()
+	if len(logs) == 0 {
+		return
+	}
 	isNeeded := map[ids.LogID]bool{}
-	for _, log := range listDependentLogs(local, s.member.Catalog(), slices.Clone(logs)) {
+	for _, log := range s.listDependentLogs(local) {
 		isNeeded[log.ID] = true
 	}
 	t.mutex.Lock()

@@ -11,8 +11,9 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// A log gets segment objects once tail objects have segmentBytes of it, or data of bucket.SegmentAge.
-const segmentBytes = 64 << 20
+// A log gets segment objects once tail objects have segmentBytes of it, or data of bucket.SegmentAge. What arrives until
+// the next round usually still fits into four objects.
+const segmentBytes = 60 << 20
 
 // logProgress is what a leader knows about the uploads of one log.
 type logProgress struct {

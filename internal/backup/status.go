@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -86,7 +85,7 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	local := s.member.Node()
 	status.EvictionError = s.describeEvictionFailure(local)
 	if local != nil {
-		for _, log := range listDependentLogs(local, s.member.Catalog(), slices.Collect(local.IterateLogs)) {
+		for _, log := range s.listDependentLogs(local) {
 			if local.Leader(log.ID) == s.member.NodeID() {
 				status.DependentLogCount++
 			}

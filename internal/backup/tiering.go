@@ -174,7 +174,7 @@ func (s *Service) describeEvictionFailure(local *node.Node) string {
 		return s.failures.describeFirst(jobAudit, jobEviction)
 	}
 	isDependent := map[ids.LogID]bool{}
-	for _, log := range listDependentLogs(local, s.member.Catalog(), slices.Collect(local.IterateLogs)) {
+	for _, log := range s.listDependentLogs(local) {
 		isDependent[log.ID] = true
 	}
 	for log := range local.IterateLogs {

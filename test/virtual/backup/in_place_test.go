@@ -248,7 +248,7 @@ func TestForcedDeletionArchivesTheRecordsOfAnOrigin(t *testing.T) {
 		var recordCount uint64
 		for _, archive := range response.Nodes[0].Archives {
 			require.Empty(t, archive.Error)
-			recordCount += archive.RecordCount
+			recordCount += archive.NextOffset - archive.FirstOffset
 		}
 		require.EqualValues(t, 10, recordCount)
 	})

@@ -64,7 +64,9 @@ func (s *scenario) restoreCopy() {
 	expected := s.readRetained(s.t.Context(), log.name)
 	node, name := s.drawMember(), fmt.Sprintf("%s-restored-%d", log.name, s.getTime())
 	// The object store has faults throughout.
-	retry := func(call func(context.Context) error) { require.NoError(s.t, virtual.Retry(s.t.Context(), 5*time.Minute, call)) }
+	retry := func(call func(context.Context) error) {
+		require.NoError(s.t, virtual.Retry(s.t.Context(), 5*time.Minute, call))
+	}
 	retry(func(context.Context) error {
 		verification, err := node.Admin.VerifyBackup(s.t.Context(), &weirv1.VerifyBackupRequest{})
 		if err == nil && verification.FailureCount > 0 {
