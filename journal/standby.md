@@ -46,3 +46,14 @@ Between that failure and the tail, new records wait; none is acknowledged on few
 | Also no join of segments while transfers keep the disk busy; it took 35 MB/s | 26.5 s |
 
 The rest above S/(R − W), 15 s, is mostly constant: a second of following after each tail, the pre-writing of the WAL after each start, and the partition, during which the standby cannot tell that its log is safe.
+
+| Further runs at 40,000 appends/s, one each; none missed an append | Spare after | History complete after |
+|---|---|---|
+| 1.69 GB, read back and verified, at 5% of steal | 0.3 s | 43.5 s, or 1.52 × S/(R − W). The scenario's target is 1.3, and v0.3.0 had 1.23 with 1 GB |
+| 0.27 GB on a disk of 56 MB/s, which cannot follow the log; not read back | 0.3 s | 57.5 s, or 3.2 ×, with a backlog of at most 59 MiB |
+
+On the second disk the replica then pauses every few seconds, and completes its history each time. The controller moves such a replica after `--repair-after`. 20 GB were not run: they need 110 GB of disk.
+
+In `s2-second-fault` the leader is killed during the standby. Two runs missed 0 of 700,000 appends each, and the longest wait was 169 and 208 ms.
+
+Not built: staying on standby while only the standby itself cannot reach the other follower. By the arithmetic it would save an eighth of the time in `s2`, but every real failure of that follower would be noticed 300 ms later.

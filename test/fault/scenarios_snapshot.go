@@ -10,6 +10,7 @@ import (
 
 func init() {
 	Register("s2", "a replica catches up on 20 GB through 100 MB/s, with three interruptions", runInterruptedCatchUp)
+	Register("s2-second-fault", "the leader dies while a replica fetches its history on standby", runFaultBesideStandby)
 	Register("s2-lag", "s2 with R <= W, where the replica lags (the default policy)", func(r *Run) { runDivergingCatchUp(r, false) })
 	Register("s2-throttle", "s2 with R <= W and --throttle-writers", func(r *Run) { runDivergingCatchUp(r, true) })
 	Register("snapshot-starves-leader", "the leader has a slow disk and is the only source of a snapshot",
@@ -173,6 +174,27 @@ func runInterruptedCatchUp(r *Run) {
 	r.ExpectNoMiss(u.load, Window{})
 	r.ExpectLatency(Summarize(Window{From: startTime}, u.load), 20*time.Millisecond, "during the catch-up")
 	r.ClearFaults(u.c)
+}
+
+func runFaultBesideStandby(r *Run) {
+	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, time.Minute))
+	// At the small size, the padding of the WAL needs more.
+	u.startReceiver(r, getDiskLimit(r)+Select(r, u.loadBytes/2, 0))
+	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" is on standby", func() error {
+		if replica := r.FetchReplica(u.c, u.log); replica.GetState() != "standby" {
+			return fmt.Errorf("replica=%v", replica)
+		}
+		return nil
+	})
+	r.Sleep(time.Second)
+	leader, faultTime := r.FindLeader(u.log, u.a, u.b), r.Now()
+	r.Kill(leader)
+	r.Sleep(Select(r, 3*time.Second, 10*time.Second))
+	r.StopLoads()
+	r.ExpectNoMiss(u.load, Window{})
+	r.Note("after the fault", "%s", Summarize(Window{From: faultTime}, u.load).FormatLatency())
+	r.ClearFaults(u.c)
+	r.Restart(leader)
 }
 
 func runDivergingCatchUp(r *Run, isThrottled bool) {

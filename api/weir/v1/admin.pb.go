@@ -277,7 +277,7 @@ type ReplicaStatus struct {
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// "leader", "follower", "candidate" or "learner".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "replicating", "paused", "recovering", "uncertain", "suspect" or "unreachable".
+	// "replicating", "paused", "recovering", "standby", "uncertain", "suspect" or "unreachable".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The appends that the replica holds beyond its last checkpoint.
 	BacklogBytes   uint64 `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
