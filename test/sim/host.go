@@ -169,13 +169,13 @@ func (h *host) GetDistance(ids.NodeID) time.Duration { return 0 }
 
 func (h *host) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
 
-func (h *host) GetHealth(id ids.NodeID) health.Report {
+func (h *host) GetHealth(id ids.NodeID) *health.Report {
 	peer := h.nodes[id-1]
 	report := peer.getHealth()
 	if h.node.suspects[id-1] || (peer != h.node && peer.isLosingPackets) {
 		report.State = health.Failed
 	}
-	return report
+	return &report
 }
 
 func (h *host) Send(message *raft.Message) {

@@ -65,6 +65,8 @@ type benchmarkProposal struct {
 	data   []byte
 }
 
+var benchmarkReport health.Report
+
 type benchmarkMember struct {
 	Host
 	node                 *benchmarkNode
@@ -82,7 +84,7 @@ func (m *benchmarkMember) WallClock() int64                     { return int64(m
 func (m *benchmarkMember) GetDistance(ids.NodeID) time.Duration { return 0 }
 
 func (m *benchmarkMember) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
-func (m *benchmarkMember) GetHealth(ids.NodeID) health.Report    { return health.Report{} }
+func (m *benchmarkMember) GetHealth(ids.NodeID) *health.Report   { return &benchmarkReport }
 func (m *benchmarkMember) IsCongested(ids.NodeID, bool) bool     { return false }
 func (m *benchmarkMember) WriteEntries([]raft.Entry) uint64      { return m.trackWrite() }
 func (m *benchmarkMember) WriteHardState(raft.HardState) uint64  { return m.trackWrite() }

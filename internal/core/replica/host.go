@@ -25,9 +25,9 @@ type Host interface {
 	GetFirstStoredOffset() uint64
 	// SearchTrim asks the store for search, and answers with OnTrimSearched. The replica repeats an unanswered search.
 	SearchTrim(search sequencer.TrimSearch)
-	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
+	// GetHealth returns the latest known health of a peer or of the local node, which nobody may modify.
 	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
-	GetHealth(node ids.NodeID) health.Report
+	GetHealth(node ids.NodeID) *health.Report
 	// GetDistance is that of raft.Host.
 	GetDistance(node ids.NodeID) time.Duration
 	// GetLinkDelay returns how long messages wait behind entries on a slow link to or from node, or 0.

@@ -121,8 +121,8 @@ func (m *testMember) GetDistance(ids.NodeID) time.Duration { return 0 }
 
 func (m *testMember) GetLinkDelay(ids.NodeID) time.Duration { return 0 }
 
-func (m *testMember) GetHealth(node ids.NodeID) health.Report {
-	return m.cluster.getHealth(m.cluster.getNode(node))
+func (m *testMember) GetHealth(node ids.NodeID) *health.Report {
+	return new(m.cluster.getHealth(m.cluster.getNode(node)))
 }
 
 func (m *testMember) CompleteAppend(token Token, result AppendResult) {

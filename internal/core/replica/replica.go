@@ -285,7 +285,7 @@ func (r *Replica) Core() *raft.Raft { return &r.core }
 
 func (r *Replica) isLeader() bool { return r.core.Role() == raft.RoleLeader }
 
-func (r *Replica) getLocalHealth() health.Report { return r.host.GetHealth(r.id.Node()) }
+func (r *Replica) getLocalHealth() *health.Report { return r.host.GetHealth(r.id.Node()) }
 
 // getClientSize returns the client entries in (after, through] that the log still holds.
 func (r *Replica) getClientSize(after, through uint64) raft.LogSize {

@@ -90,7 +90,7 @@ func (h *HostedReplica) SearchTrim(search sequencer.TrimSearch) {
 	h.shard.set.config.SearchTrim(h.log, search)
 }
 
-func (h *HostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }
+func (h *HostedReplica) GetHealth(node ids.NodeID) *health.Report { return h.shard.health.find(node) }
 
 // GetDistance implements replica.Host.
 func (h *HostedReplica) GetDistance(node ids.NodeID) time.Duration {

@@ -40,7 +40,7 @@ type shard struct {
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
 	wallClock int64
-	health    *health.Table
+	health    healthCache
 	*output
 
 	// batch collects the writes that have the number batchSequence.
@@ -79,6 +79,7 @@ func newShard(set *Set, cacheBytes int64) *shard {
 		replicas:      make(map[ids.LogID]*HostedReplica),
 		unstartedLogs: make(map[ids.LogID]raft.Position),
 		peerEvents:    peerEvents{peers: make(map[ids.NodeID]*peerReplicas)},
+		health:        healthCache{reports: make(map[ids.NodeID]*health.Report)},
 		batch:         wal.NewBatch(),
 		batchSequence: 1,
 		latencies:     newLatencyWindow(),
@@ -94,7 +95,7 @@ func (s *shard) processInputs(out *output) {
 	loop := s.set.loop
 	s.now = loop.now
 	s.wallClock = loop.wallClock
-	s.health = loop.health
+	s.health.setTable(loop.health)
 	s.output = out
 	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
 	batch := s.inputs
