@@ -238,6 +238,10 @@ func (l *eventLoop) iterate() bool {
 	deadline = l.cycle.computeDeadline(l.now, deadline, roundDeadline(l.flushDeadline), l.pacingDeadline)
 	if deadline <= l.now {
 		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
+	} else if l.isPolling {
+		// Every cycle runs. Setting the timer would wake a second thread, which would take over the next cycle.
+		l.timerDeadline = replica.NoDeadline
+		l.timer.Stop()
 	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now || l.cycle.phase != unbatched {
 		l.timerDeadline = deadline
 		l.timer.Reset(deadline - l.set.now())
