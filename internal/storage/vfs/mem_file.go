@@ -122,6 +122,8 @@ func (f *memFile) AppendBlocks(buffers [][]byte, offset int64) error {
 
 func (f *memFile) Prefetch(_, _ int64) {}
 
+func (f *memFile) SetProcessorRelease(bool) {}
+
 func (f *memFile) Close() error {
 	return f.run("", func() error {
 		f.isClosed = true

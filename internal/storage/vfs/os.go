@@ -43,6 +43,9 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 	if flags&NoCopyOnWrite != 0 {
 		osFile{file}.disableCopyOnWrite()
 	}
+	if flags&Direct != 0 {
+		return newDirectFile(osFile{file}), nil
+	}
 	return osFile{file}, nil
 }
 
@@ -119,6 +122,8 @@ func (osFS) Usage(directory string) (Usage, error) {
 }
 
 type osFile struct{ *os.File }
+
+func (osFile) SetProcessorRelease(bool) {}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -123,6 +123,8 @@ type File interface {
 	AppendBlocks(buffers [][]byte, offset int64) error
 	// Prefetch starts reading a range into the page cache without waiting. It guarantees nothing.
 	Prefetch(offset, lengthBytes int64)
+	// SetProcessorRelease makes WriteAt and Sync of a Direct file wait as package blocking describes. It affects only speed.
+	SetProcessorRelease(isEnabled bool)
 }
 
 // ReadFile returns the contents of the file at path.
