@@ -39,6 +39,21 @@ and nodes of eight cores do not batch at that rate.
 With 300 publishers on six nodes, removing the [CPU scheduler](client-cpu.md) gave a p99 of 26, 28 and 87 ms at 55,000, 70,000 and 90,000/s, against 24, 60 and 87. The middle step varies as much between runs, so this does not
 explain why the p99 on busy machines was a quarter above that of ffa0747.
 
+## Longer periods
+
+The periods above left most of the allowed p99 unused in two rows. An open loop's ideal period is now rounded up instead of down. With it, the exponent of the cores went from 1.5 to 1.6, so that neither row is near a boundary.
+Each cell is one run of 3 s on a quiet machine.
+
+| Period | 2 ms | 4 ms | 5 ms | 6 ms | 8 ms | 10 ms | 12 ms |
+|---|---|---|---|---|---|---|---|
+| 3 nodes, 40,000/s | 74; 6.8 | **51; 9.2** | 49; 12.6 | 46; 13.4 | | | |
+| 12 nodes, 60,000/s, 10 publishers | | | | | **74; 14.8** | 71; 19.4 | 70; 23.7 |
+| The same, 300 publishers | | | | | **140; 28** | | 147; 110 |
+
+The guess was that 12 ms would save a fifth. It saves 5%: from 8 ms on, the cost is per append and per publisher, not per period. Twelve nodes at 8,000/s now have 8 ms instead of 4.
+
+Batching was suspected of the higher p99 of `s3` before its fault. Three nodes of eight cores at 40,000/s had 5.7 to 6.0 ms, and 5.7, 6.1 and 16 ms with batching switched off, so it is not the cause.
+
 ## Callers that wait for each result
 
 No rate tells a load that should be batched from one that must not be. At 8,000/s, a node of twelve writes 2,300 entries a second, and one caller with one append at a time writes over 1,000. Both take a third of a core.
@@ -52,6 +67,9 @@ A closed loop loses throughput in proportion to any wait.
 | **The client counts its submissions that follow no response**, against the time in which they could | Kept. In virtual time, two callers get 1,600/s with it and 1,030/s without |
 
 The client states its verdict in each append, and a node batches if most are of open loops. Responses that leave no quiet time give no verdict, so many callers wait for a few periods every 10 s.
+
+Those few were up to 25, because the node decided only every 100 ms. That was the p99 of 7.6 ms of 64 callers. A node now compares the verdicts after each period, and stops as soon as they have turned.
+In virtual time, the p99 of 32 callers fell from 8.0 ms, in two runs of three, to at most 2.2 ms in 48 runs.
 
 The first version also batched every load on a busy node, with a period of 2 ms. That took unary gRPC from 263 to 224 or 231 µs, but six nodes then served 16, 64 and 256 callers at 6,800, 16,700 and 37,700/s, against 9,400, 25,600 and 58,300/s
 with ffa0747. A node cannot tell whether unary, HTTP and Kafka clients are closed loops, so they batch as before: on a slow network, or when they wait for the CPU.
@@ -76,3 +94,13 @@ Three small changes were measured by their own functions' samples, in µs per ap
 | The WAL prefetches the index of 32 logs at a time | 0.96 and 1.00 | 0.66 | Kept |
 | The WAL prefetches the next payloads | 1.01 and 1.09 | 1.04 | Dropped |
 | A leader runs once for its own write and its followers' responses | 11.57 | 11.36 and 11.45 | Dropped |
+
+An append of that load runs its replicas about 11 times. Of 1,000 runs, 280 follow a write, 190 an append message, 120 a response, 90 a proposal, 100 a timer, 60 an apply and 30 a commit notice.
+The later changes were measured with two clusters at the same time on the same cores. Their difference repeats within 2%, where runs in sequence differ by 10%.
+
+| Change | µs per append | Decision |
+|---|---|---|
+| Four together: a leader handles its own write in the run of the responses; timers run after the answering cycle; appends are submitted through pooled arrays instead of 15 KB of stack; health reports are passed by reference | 74 to 71, twice; 139 to 133 with 50 publishers | Kept. Each alone is below the resolution. The last two had 2.8 and 1.1% of the samples |
+| Profile-guided optimization, again | 65 and 64, against 64 and 69 | Dropped. The build takes 180 CPU seconds |
+| Apply waits 500 or 1,000 ms instead of 200 | By the samples of apply, 3.5 and 4.6% of the whole | Dropped. It holds that much more in the entry cache, and delays uploads |
+| Each node on one core instead of four shared ones | 52 against 58, in sequence | Not built. It shows what moving between cores costs, but a node cannot choose a core for itself |

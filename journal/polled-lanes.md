@@ -21,7 +21,18 @@ In virtual time no connection has a descriptor. The transport's tests on real so
 
 ## Results
 
-One build switched between the variants, on a machine with 32 AMD EPYC cores and no steal. Each figure is one run of 3 s: CPU time per append in µs; p99 in ms. Repeats differ by 5 to 10%.
+A later build switched polling on and off in one cluster of twelve two-core nodes with TLS, twice in each of two runs. Each figure is the CPU time per append in µs, over 1.6 s.
+Figures marked * had a p99 above 30 ms, from a stall of the shared disk or from steal.
+
+| | 12 nodes, 60,000/s | 12 nodes, 8,000/s | 3 nodes, 40,000/s, one run |
+|---|---|---|---|
+| Each frame wakes a thread | 115, 113*, 102, 127 | 483, 533, 480, 450 | 67, 64 |
+| Polled | 103, 108*, 88, 104* | 387, 400, 368, 434 | 60, 59 |
+| **Polled, and the loop sets no timer** | 101, 100, 89, 98* | 370, 387, 355, 362 | 79, 59 |
+
+Polling saves about 12, 18 and 9%. Setting a timer of the Go runtime woke a second thread, which then took over the network poller and so the next cycle. Without that, twelve nodes save another 3 and 7%.
+
+The first trial had shown less, and nearly ended the work. One build switched between the variants, on a machine with 32 AMD EPYC cores and no steal. Each figure is one run of 3 s: CPU time per append in µs; p99 in ms. Repeats differ by 5 to 10%.
 
 | | 12 nodes, 60,000/s, 10 publishers | 300 publishers | 3 nodes, 40,000/s, a period of 4 ms |
 |---|---|---|---|
@@ -29,4 +40,4 @@ One build switched between the variants, on a machine with 32 AMD EPYC cores and
 | Polled | 79; 15.6 | 143; 42 | 51; 9.7 |
 | Polled, with the extra polls | 74; 14.8 | 140; 28 | 52; 10.9 |
 
-The estimate was too high for these rates. Three nodes have too few frames to gain. On six nodes that shared four cores, at 20,000/s, an append's system calls fell from 5.9 to 5.0, and its wake-ups from 1.3 to 1.0.
+That trial changed the variant only once, and the machine drifts by more than the gain. On six nodes that shared four cores, at 20,000/s, an append's system calls fell from 5.9 to 5.0, and its wake-ups from 1.3 to 1.0.
