@@ -6,7 +6,6 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -32,9 +31,7 @@ func (d *Directory) addEvictedArchive(id string, replica *Manifest, source Sourc
 	firstOffset, end, histories := source.DescribeEvictedRecords(replica.Log)
 	manifest := Manifest{Origin: replica.Origin, Gaps: replica.Gaps, Evicted: &EvictedRecords{End: end, Histories: histories}}
 	manifest.SharedOffset = replica.Gaps.Skip(max(replica.SharedOffset, firstOffset))
-	// A restored log that has yet to copy those records takes nothing from the backup of its source.
-	hasOwnCopy := func(history sequencer.UploadedHistory) bool { return !history.IsOrigin && history.EndByte >= end.Byte }
-	if manifest.SharedOffset >= end.Offset || !slices.ContainsFunc(histories, hasOwnCopy) || d.Contains(id+evictedSuffix) {
+	if manifest.SharedOffset >= end.Offset || len(histories) == 0 || d.Contains(id+evictedSuffix) {
 		return nil
 	}
 	manifest.Err = manifest.explainPendingCopy()
