@@ -52,7 +52,8 @@ func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
 // ConnectTiering precedes Run.
 func (s *Service) ConnectTiering(tiering *Tiering) {
 	s.tiering = tiering
-	if tiering.policy.IsEnabled {
+	// The default limit is far above what waits for a segment object, and so is worth no further request.
+	if tiering.policy.IsEnabled && tiering.policy.LocalHistoryBytes >= 0 {
 		s.progress.segmentLimitBytes = tiering.policy.SegmentBytes
 	}
 	tiering.service.Store(s)
