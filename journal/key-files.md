@@ -203,6 +203,21 @@ With 5,000 logs on three nodes, a power loss cost 4.1 and 4.4 s, of which 3.6 an
 With a limit of 1 GiB, 100,000 keyed appends/s of 16 bytes got no `BUSY` in two runs of 80 s, and 4% in a third. The backlog's share of memory holds 2.6 s of that load.
 Five of nine shorter runs got `BUSY` for the backlog too, and none of four without keys. Checkpoints then waited for the disk scheduler, whose window had closed, or for `syncfs`.
 
+### The p99, and a restart with 5,000 logs
+
+Both targets are still open. These runs shared their disk with other programs, at a load average of 30 to 45, with all processes on four cores.
+
+| 5,000 appends/s for 8 s, alternating | p99 without keys, ms | With keys | Of the repeats alone |
+|---|---|---|---|
+| Retention of 256 KiB | 8.1, 7.8, 13.0 | 29.8, 9.8, 11.6 | 30.1, 12.6, 6.2 |
+| Retention of 1 GiB | 55.5, 14.0, 12.6 | 5.9, 15.7, 72.9 | 6.4, 17.4, 76.7 |
+
+The guess was that the 1% of repeats, which read the disk, are the p99. They are not: their median is 0.2 to 0.5 ms higher, and the slowest 1% of all appends fall into a few stalls of the whole node. In the worst run of the first row those came every 2 s.
+With that retention a busy log wrote a key file each second, at two syncs and a later removal. Files are now 5 s apart unless memory is short. Its gain is below this machine's noise, and needs an idle one.
+
+With 5,000 logs and 1.5 million recent keys, appends resumed 3.0 to 4.1 s after a clean restart, and up to 4.9 s after a power loss. A node used 3.6 s of CPU time, and had about one core: 20% to load keys, 17% to open stores, 6% to insert
+the keys, and the rest spread thinly. No fix was tried, and two cores for each node were not measured.
+
 ### Filters on all replicas, on leaders, or nowhere
 
 The same load on three nodes with 10 million keys. The leader of the busiest log is killed after the key files have left the page cache. The commit "Keep key filters on all

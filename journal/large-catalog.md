@@ -52,6 +52,27 @@ commits one change at a time, so 50 a second need fsyncs below 20 ms. Joining co
 On twelve nodes, an idle node's time went to heartbeats and to the statuses for the controller's reports and the comparison of replicas. After a loss the
 reports come every second instead of every five. Reusing the report of an untouched replica was not tried: it also depends on its followers' health.
 
+## Group commit and idle reports
+
+A node ran one change at a time, from its read of the catalog to the commit, and so did the leader. Now up to 16 small creations of a node run at once, and the leader puts the deltas that wait into one append. Each is rebased on the ones before it,
+and keeps its own version. A host also ends the pause after a save of its catalog, of up to 200 ms, for a log of its own. Joining creations into one delta on the calling node lost on paper: it does nothing for calls through many nodes.
+
+A profile of an idle node had 18% in the controller's reports, and as much again in building statuses. A report of a leader with only current voters is now reused until its replica has an input, a follower's disk
+changes, or a minute passes. The comparison of replicas no longer asks the stores for their sizes.
+
+100,000 logs on 60 nodes, on 32 cores of an idle machine, alternately, with `-phase 7s -phases idle,create`. CPU steal was 0.1 to 0.9%. The changes were not measured separately.
+
+| | Before | After | Target |
+|---|---|---|---|
+| 50 creations/s: p50, ms | 25, 23, 23 | 22, 23, 22 | |
+| p99, ms | 179, 101, 97 | **107, 141, 118** | 100 |
+| CPU of the median node during creations, % | 11.9, 11.3, 11.0 | 10.3, 10.4, 10.1 | |
+| Idle CPU of the median node, % | 3.3, 3.3, 3.3 | **3.0, 3.0**, 2.7 | 3 |
+
+So the queue was a wrong guess for this p99, which is the fifth slowest of 400 calls. The five statuses that the same node computes meanwhile, and a host's rewrite of its whole catalog, are the next suspects. The queue exists on slower disks:
+with fsyncs of 20 ms in virtual time, 64 creations now take under 0.64 s, where their commits alone took 1.28 s. On twelve nodes of a loaded machine, one run each, the median during a repair fell from 425 to 39 ms and the p99 from 1.4 to 0.6 s,
+and the CPU after a loss from 5.5 to 4.2%. The status beside a frozen node was not changed: it waits for half of a timeout that is 1.4 s at 60 nodes.
+
 ## The status that stayed degraded
 
 With 100,000 logs on six nodes that shared two cores, v0.3.0 was ready 3.8 s after a restart, but healthy only after 32 s. The problems were "does not answer" for nodes
