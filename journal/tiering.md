@@ -56,14 +56,26 @@ The search for a retention's boundary answers with the end of an object as the n
 
 ## Measurements
 
-SeaweedFS 4.18, the nodes, a proxy and the clients shared four cores and a tmpfs of a machine with a load average of about 40. CPU steal was below 1%. All load is open loop, and was read back.
+SeaweedFS 4.18, the nodes, a proxy and the clients shared four cores and a tmpfs of a machine with a load average of about 40. CPU steal was below 3% unless stated. All load is open loop, and was read back.
 
 | One reader of 1.6 GB in pages of 1 MiB, 50 ms added to each request, beside 2,000 appends/s | MB/s | Misses, p99 of the appends |
 |---|---|---|
 | The other replicas are asked first | 170, 184, 208 | None, 5 to 9 ms |
 | The objects are asked first, and the replicas after 250 ms | 220, 224, 234 | None, 5 to 6 ms |
+| The same, with readers recognised by their blocks | 202, 227, 219 | None, 5 to 8 ms |
 
 The leader used most of one core. The first version recognised a sequential reader by its next offset, which a Kafka fetch that uses part of an answer never matches.
+
+| One of four nodes is killed: 20 logs, segments of 256 KiB, disks of 20 MB/s, `--repair-after 2s`, 500 appends/s | Three copies after | Fetched records |
+|---|---|---|
+| 15 MB of history | 3.9, 4.0 s | 5.7, 5.6 MB |
+| 1,500 MB, alternating | 3.7, 3.5 s | 2.9, 1.7 MB |
+| 1,500 MB with the switch off, one run | 53 s | 935 MB |
+| 15 MB, each append with an idempotency key | 4.5, 4.2, 4.5 s | 11 MB |
+| 1,500 MB with keys, alternating | 8.6, 8.3, 10.8 s | 2.9, 2.5, 19 MB |
+
+No append missed. Two of these runs had 4 and 17% CPU steal. With keys the time grows, probably by the copy of the key files, since all of that history is within the window. At the target a node has 7.6 GB of them, and at most
+about two segments for each of its 500 active replicas and a day of each quiet one: up to 75 GB, which 59 nodes share. That was not run.
 
 | A million segments of one record in one log, appended at 4,000 a second | First append after a kill | Live heap | Oldest key | Absent key |
 |---|---|---|---|---|
