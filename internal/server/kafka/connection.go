@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,7 +75,9 @@ type connection struct {
 	prefixBuffer   [frameLengthBytes + apiKeyBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
-	// borrowedBuffers return to weirv1.BufferPool once the response that is being built is encoded. They belong to the writer.
+	// splices complete the last response in output, which is written before another is built. They belong to the writer.
+	splices []splice
+	// borrowedBuffers return to weirv1.BufferPool once their response is encoded or, with a splice, written. They belong to the writer.
 	borrowedBuffers []*[]byte
 	// readAheads, leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
 	readAheads       readAheadTable
@@ -245,7 +248,7 @@ func (c *connection) answerRequest(ctx context.Context, pending *exchange) error
 			return err
 		}
 	}
-	if c.output != nil && (len(c.exchanges) == 0 || len(*c.output) >= flushBytes) {
+	if c.output != nil && (len(c.exchanges) == 0 || len(*c.output) >= flushBytes || len(c.splices) > 0) {
 		return c.flush()
 	}
 	return nil
@@ -269,16 +272,30 @@ func (c *connection) encodeResponse(header requestHeader, response kmsg.Response
 	if response.IsFlexible() && header.key != kmsg.ApiVersions {
 		output = append(output, 0) // The header has no tagged field.
 	}
-	output = response.AppendTo(output)
-	binary.BigEndian.PutUint32(output[start:], uint32(len(output)-start-frameLengthBytes))
+	if fetched, isFetch := response.(*kmsg.FetchResponse); isFetch {
+		output, c.splices = appendWithSplices(output, fetched)
+	} else {
+		output = response.AppendTo(output)
+	}
+	sizeBytes := len(output) - start - frameLengthBytes
+	for _, spliced := range c.splices {
+		sizeBytes += len(spliced.batches)
+	}
+	binary.BigEndian.PutUint32(output[start:], uint32(sizeBytes))
 	*c.output = output
 }
 
+// returnBuffers returns the borrowed buffers that no splice needs.
 func (c *connection) returnBuffers() {
+	var kept []*[]byte
 	for _, buffer := range c.borrowedBuffers {
-		weirv1.BufferPool.Put(buffer)
+		if slices.ContainsFunc(c.splices, func(spliced splice) bool { return spliced.isIn(*buffer) }) {
+			kept = append(kept, buffer)
+		} else {
+			weirv1.BufferPool.Put(buffer)
+		}
 	}
-	c.borrowedBuffers = nil
+	c.borrowedBuffers = kept
 }
 
 func (c *connection) flush() error {
@@ -287,9 +304,15 @@ func (c *connection) flush() error {
 		return nil
 	}
 	c.output = nil
-	defer c.socket.ChargeWrite(cap(*output))()
+	heldBytes := cap(*output)
+	for _, spliced := range c.splices {
+		heldBytes += cap(spliced.batches)
+	}
+	defer c.socket.ChargeWrite(heldBytes)()
 	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket.
-	_, err := c.stream.Write(*output)
+	err := writeWithSplices(c.stream, *output, c.splices)
+	c.splices = nil
+	c.returnBuffers()
 	*output = (*output)[:0]
 	outputBuffers.Put(output)
 	return err
