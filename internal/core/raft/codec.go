@@ -60,6 +60,16 @@ func AppendMessage(buffer []byte, m *Message) []byte {
 	return buffer
 }
 
+// ComputeMaxEncodedBytes returns an upper bound of the bytes that AppendMessage adds for m.
+func ComputeMaxEncodedBytes(m *Message) int {
+	const maxFieldsBytes, maxEntryFieldsBytes = 20 * binary.MaxVarintLen64, 1 + 2*binary.MaxVarintLen64
+	sizeBytes := maxFieldsBytes
+	for i := range m.Entries {
+		sizeBytes += maxEntryFieldsBytes + len(m.Entries[i].Data)
+	}
+	return sizeBytes
+}
+
 func appendUvarints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = binary.AppendUvarint(buffer, value)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -41,10 +42,13 @@ type link struct {
 	connection  *connection // nil while disconnected
 	connectedAt time.Time
 	pending     []byte // whole frames
-	// remainder is what the socket did not take of a direct write, already encoded. It precedes pending.
+	// pooled holds pooledBytes of whole frames in buffers from weirv1.BufferPool. It precedes pending.
+	pooled      []*[]byte
+	pooledBytes int
+	// remainder is what the socket did not take of a direct write, already encoded. It precedes pooled.
 	remainder    []byte
 	writingBytes int
-	// queuedBytes sums the three fields above. It is written under mutex and read without it.
+	// queuedBytes sums pending, pooled, remainder and writingBytes. It is written under mutex and read without it.
 	queuedBytes atomic.Int64
 	// lostFrames says that a link reset is due. Frames are dropped until the writer has queued it, so the
 	// receiver never sees a gap before the reset that announces it.
@@ -55,15 +59,9 @@ type link struct {
 func (l *link) enqueue(frame []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queuedBytes := l.getQueuedBytes()
-	if (queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes) ||
-		queuedBytes > l.transport.computeQueueLimit(l.lane, queuedBytes) {
-		l.lostFrames = true
-	}
 	switch {
-	case l.connection == nil || l.lostFrames:
-		l.transport.droppedFrames.Add(1)
-	case queuedBytes > 0 || len(frame) > maxDirectWriteBytes:
+	case !l.admitFrame(len(frame)):
+	case l.getQueuedBytes() > 0 || len(frame) > maxDirectWriteBytes:
 		if l.pending == nil {
 			l.pending = acquireBuffer()
 		}
@@ -81,10 +79,45 @@ func (l *link) enqueue(frame []byte) {
 	notify(l.queued)
 }
 
+// enqueuePooled is enqueue without a copy. It takes ownership of frame, which is from weirv1.BufferPool.
+func (l *link) enqueuePooled(frame *[]byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.admitFrame(len(*frame)) {
+		if len(l.pending) > 0 {
+			// pending may have far more capacity than its frames need, and the queue's limit counts only those.
+			earlier := weirv1.BufferPool.Get(len(l.pending))
+			l.pooledBytes += copy(*earlier, l.pending)
+			l.pooled = append(l.pooled, earlier)
+			l.pending = l.pending[:0]
+		}
+		l.pooled = append(l.pooled, frame)
+		l.pooledBytes += len(*frame)
+	} else {
+		weirv1.BufferPool.Put(frame)
+	}
+	l.publishQueuedBytes()
+	notify(l.queued)
+}
+
+// admitFrame reports whether the queue takes a frame of sizeBytes, and otherwise counts it as dropped. The caller holds mutex.
+func (l *link) admitFrame(sizeBytes int) bool {
+	queuedBytes := l.getQueuedBytes()
+	if (queuedBytes > 0 && queuedBytes+sizeBytes > l.transport.config.QueueLimitBytes) ||
+		queuedBytes > l.transport.computeQueueLimit(l.lane, queuedBytes) {
+		l.lostFrames = true
+	}
+	if l.connection == nil || l.lostFrames {
+		l.transport.droppedFrames.Add(1)
+		return false
+	}
+	return true
+}
+
 func (l *link) getQueuedBytes() int { return int(l.queuedBytes.Load()) }
 
 func (l *link) publishQueuedBytes() {
-	queuedBytes := int64(len(l.pending) + len(l.remainder) + l.writingBytes)
+	queuedBytes := int64(len(l.pending) + l.pooledBytes + len(l.remainder) + l.writingBytes)
 	l.transport.laneQueuedBytes[l.lane].Add(queuedBytes - l.queuedBytes.Swap(queuedBytes))
 }
 
@@ -121,6 +154,7 @@ func (l *link) setConnection(c *connection) {
 	l.connection = c
 	l.connectedAt = time.Now()
 	l.pending = nil
+	l.pooled, l.pooledBytes = nil, 0
 	l.remainder = nil
 	l.writingBytes = 0
 	l.lostFrames = true
@@ -128,10 +162,11 @@ func (l *link) setConnection(c *connection) {
 }
 
 // takeBatch removes the queued frames. If frames were lost, the batch ends with a link reset.
-func (l *link) takeBatch() (remainder, batch []byte, reset bool) {
+func (l *link) takeBatch() (remainder []byte, pooled []*[]byte, batch []byte, reset bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	remainder = l.remainder
+	pooled = l.pooled
 	batch = l.pending
 	reset = l.lostFrames
 	if reset {
@@ -139,10 +174,11 @@ func (l *link) takeBatch() (remainder, batch []byte, reset bool) {
 	}
 	l.pending = nil
 	l.remainder = nil
-	l.writingBytes = len(remainder) + len(batch)
+	l.writingBytes = len(remainder) + l.pooledBytes + len(batch)
+	l.pooled, l.pooledBytes = nil, 0
 	l.lostFrames = false
 	l.publishQueuedBytes()
-	return remainder, batch, reset
+	return remainder, pooled, batch, reset
 }
 
 // offerConnection makes the writer switch to c.
@@ -239,8 +275,8 @@ func (l *link) writeBatches(c *connection) {
 	l.setConnection(c)
 	defer l.setConnection(nil)
 	for l.offer.Load() == nil {
-		remainder, batch, reset := l.takeBatch()
-		if len(remainder)+len(batch) == 0 {
+		remainder, pooled, batch, reset := l.takeBatch()
+		if len(remainder)+len(pooled)+len(batch) == 0 {
 			select {
 			case <-l.queued:
 				continue
@@ -255,10 +291,15 @@ func (l *link) writeBatches(c *connection) {
 				return
 			}
 		}
-		for chunk := range slices.Chunk(batch, writeChunkBytes) {
-			if _, err := c.socket.Write(c.encode(chunk)); err != nil {
+		for index, frames := range pooled {
+			if c.writeFrames(*frames) != nil {
 				return
 			}
+			pooled[index] = nil
+			weirv1.BufferPool.Put(frames)
+		}
+		if c.writeFrames(batch) != nil {
+			return
 		}
 		releaseBuffer(batch)
 		if reset {
@@ -267,6 +308,15 @@ func (l *link) writeBatches(c *connection) {
 			t.reportLinkReset(l.peer.id)
 		}
 	}
+}
+
+func (c *connection) writeFrames(frames []byte) error {
+	for chunk := range slices.Chunk(frames, writeChunkBytes) {
+		if _, err := c.socket.Write(c.encode(chunk)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *link) finishWrite() {

@@ -82,3 +82,28 @@ func TestPartialDirectWritesKeepTheOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestLargeAndSmallFramesKeepTheirOrderInTheQueue(t *testing.T) {
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
+	connectNodes(t, a, b)
+	var expected []raft.Message
+	outbox := a.NewOutbox()
+	b.replicationGate.Lock()
+	for index := range 90 {
+		payloadBytes := [...]int{100, 200, targetFrameBytes + index}[index%3]
+		message := newMessage(1, 2, raft.MessageAppend, uint64(index), bytes.Repeat([]byte{byte(index)}, payloadBytes))
+		expected = append(expected, message)
+		outbox.Send(&message)
+		if index%3 == 0 {
+			outbox.Flush() // The second small message shares the frame of the large one.
+		}
+	}
+	b.replicationGate.Unlock()
+	waitUntil(t, "all messages arrive", func() bool { return len(b.listMessages()) == len(expected) })
+	for index, actual := range b.listMessages() {
+		require.Equal(t, expected[index].Index, actual.Index)
+		require.True(t, bytes.Equal(expected[index].Entries[0].Data, actual.Entries[0].Data), "index=%d", index)
+	}
+	waitUntil(t, "the queue is empty", func() bool { return a.QueuedBytes(2) == 0 })
+}

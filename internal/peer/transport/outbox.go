@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -63,6 +64,10 @@ func (o *Outbox) Send(message *raft.Message) {
 		frame.buffer = binary.LittleEndian.AppendUint64(appendFrameHeader(frame.buffer, frameMessages), 0)
 	}
 	frame.isAwaited = frame.isAwaited || !message.Flags.Has(raft.FlagDeferrable)
+	if sizeBytes := raft.ComputeMaxEncodedBytes(message); sizeBytes >= targetFrameBytes {
+		o.queueLargeFrame(frame, message, sizeBytes)
+		return
+	}
 	frame.buffer = raft.AppendMessage(frame.buffer, message)
 	if len(frame.buffer) >= targetFrameBytes {
 		o.queueFrame(frame)
@@ -100,18 +105,36 @@ func (o *Outbox) HasAwaitedMessages() bool {
 	return slices.ContainsFunc(o.dirty, func(frame *openFrame) bool { return frame.isAwaited && len(frame.buffer) > 0 })
 }
 
-// queueFrame stamps frame with a WAL position that covers every write for which its messages vouch.
-func (o *Outbox) queueFrame(frame *openFrame) {
+// sealMessages stamps encoded with a WAL position that covers every write for which its messages vouch, and returns its
+// link. Without one, the frame counts as dropped.
+func (o *Outbox) sealMessages(to destination, encoded []byte) *link {
 	t := o.transport
-	if p := t.findPeer(frame.node); p != nil {
-		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
-		if !t.hasSentMessages.Load() {
-			t.hasSentMessages.Store(true)
-		}
-		sealFrame(frame.buffer)
-		p.links[frame.lane].enqueue(frame.buffer)
-	} else {
+	p := t.findPeer(to.node)
+	if p == nil {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
+		return nil
+	}
+	binary.LittleEndian.PutUint64(encoded[frameHeaderBytes:], t.config.DurablePosition())
+	if !t.hasSentMessages.Load() {
+		t.hasSentMessages.Store(true)
+	}
+	sealFrame(encoded)
+	return p.links[to.lane]
+}
+
+// queueLargeFrame queues frame with message, which takes at most sizeBytes, in a buffer that the link need not copy.
+func (o *Outbox) queueLargeFrame(frame *openFrame, message *raft.Message, sizeBytes int) {
+	encoded := weirv1.BufferPool.Get(len(frame.buffer) + sizeBytes)
+	*encoded = raft.AppendMessage(append((*encoded)[:0], frame.buffer...), message)
+	frame.buffer = frame.buffer[:0]
+	if l := o.sealMessages(frame.destination, *encoded); l != nil {
+		l.enqueuePooled(encoded)
+	}
+}
+
+func (o *Outbox) queueFrame(frame *openFrame) {
+	if l := o.sealMessages(frame.destination, frame.buffer); l != nil {
+		l.enqueue(frame.buffer)
 	}
 	// A node has one buffer per shard, peer and lane, so those that a large message enlarged are released.
 	frame.buffer = frame.buffer[:0]
