@@ -26,6 +26,8 @@ type closedLoopDetector struct {
 	responseTime, expiryTime atomic.Int64
 	// submissionCount, quietCount and quietTime describe the time since startTime.
 	submissionCount, quietCount atomic.Int64
+	// firstQuietTime is the time.Duration of the first submission in quiet time since the last response, or 0.
+	firstQuietTime atomic.Int64
 
 	mutex                sync.Mutex
 	startTime, quietTime time.Duration
@@ -39,17 +41,25 @@ func (d *closedLoopDetector) recordSubmission(now time.Duration) {
 	d.submissionCount.Add(1)
 	if now-time.Duration(d.responseTime.Load()) > reactionTime {
 		d.quietCount.Add(1)
+		d.firstQuietTime.CompareAndSwap(0, int64(now))
 	}
 }
 
 // recordResponse must precede the delivery of the response's results.
 func (d *closedLoopDetector) recordResponse(now time.Duration) {
 	quietTime := now - time.Duration(d.responseTime.Swap(int64(now))) - reactionTime
+	firstQuietTime := time.Duration(d.firstQuietTime.Swap(0))
 	if quietTime <= 0 {
 		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if firstQuietTime != 0 {
+		// The application may have paused until then, and a burst that follows a pause would look like a closed loop.
+		pause := min(max(quietTime-(now-firstQuietTime), 0), quietTime)
+		d.startTime += pause
+		quietTime -= pause
+	}
 	d.quietTime += quietTime
 	expectedCount := float64(d.submissionCount.Load()) * float64(d.quietTime) / float64(now-d.startTime)
 	if expectedCount < expectedQuietCount {

@@ -29,3 +29,20 @@ func TestClosedLoopIsDetectedUntilSubmissionsIgnoreTheResponses(t *testing.T) {
 	require.Greater(t, countClosedPeriods(reactionTime), periodCount-3*expectedQuietCount)
 	require.Less(t, countClosedPeriods(period), 3*expectedQuietCount)
 }
+
+func TestOpenLoopThatFollowsAPauseIsNotClosed(t *testing.T) {
+	var detector closedLoopDetector
+	now := time.Duration(0)
+	for range 3 {
+		now += time.Second
+		// The responses leave no quiet time until the last.
+		for range 100 {
+			detector.recordSubmission(now)
+			now += reactionTime / 2
+			detector.recordResponse(now)
+		}
+		now += reactionTime + time.Microsecond
+		detector.recordResponse(now)
+		require.False(t, detector.isDetected(now))
+	}
+}

@@ -71,6 +71,9 @@ The client states its verdict in each append, and a node batches if most are of 
 Those few were up to 25, because the node decided only every 100 ms. That was the p99 of 7.6 ms of 64 callers. A node now compares the verdicts after each period, and stops as soon as they have turned.
 In virtual time, the p99 of 32 callers fell from 8.0 ms, in two runs of three, to at most 2.2 ms in 48 runs.
 
+The opposite error made a test fail in 1 run of 35. The idle time before a load counted as quiet time without submissions, so nearly every open loop was first taken for a closed one. The unbatched responses
+then left no quiet time in which to correct that. The time before a submission in quiet time no longer counts.
+
 The first version also batched every load on a busy node, with a period of 2 ms. That took unary gRPC from 263 to 224 or 231 µs, but six nodes then served 16, 64 and 256 callers at 6,800, 16,700 and 37,700/s, against 9,400, 25,600 and 58,300/s
 with ffa0747. A node cannot tell whether unary, HTTP and Kafka clients are closed loops, so they batch as before: on a slow network, or when they wait for the CPU.
 
