@@ -14,7 +14,7 @@ overlaps are harmless, and the hash chain verifies every read.
 | Object | Written by | When | Deleted |
 |---|---|---|---|
 | Tail: the new ranges of all logs that a node leads | Each node | Every 5 s | After 3 hours, once segment objects cover each range |
-| Segment: one range of one log, at most 16 MiB | The leader, from its disk | When tails have 64 MiB, 3 hours or half the retention of that log | 7 days after its records have expired |
+| Segment: one range of one log, at most 16 MiB | The leader, from its disk | When tails have 60 MiB, 3 hours or half the retention of that log | 7 days after its records have expired |
 | Catalog | The catalog's leader | Within 5 s of a change other than placement | 7 days after the next |
 
 | Option that lost | Why |
@@ -26,7 +26,7 @@ overlaps are harmless, and the hash chain verifies every read.
 | Spooling 64 MiB to disk | It would write every record a third time. Objects of a sixth of `budget.Backup` stay in memory, for $58 a month more |
 | A follower uploads | It would spread the work, but only the leader can propose the entry |
 
-A log that is 64 MiB behind goes straight into segment objects. That is the first upload of an old log, the end of an outage, and a log above 13 MB/s, which is then uploaded only once.
+A log that is 60 MiB behind goes straight into segment objects. That is the first upload of an old log, the end of an outage, and a log above 13 MB/s, which is then uploaded only once.
 
 ## What Raft commits
 
@@ -40,6 +40,9 @@ each active log and round, 2,000 a second or 2% of the appends at the target. Th
   Nothing is uploaded between the forced term and that entry, when the state may be a part of both.
 
 The catalog records the store's identity. The key needs no field: the object `clusters/ID` is written once under the first key, and a node that cannot read it uploads nothing.
+
+A checkpoint has 14 to 40 bytes for each producer, and goes into each tail object. With 3,000 on each of a node's 167 logs that was up to 20 MB a round, beside 8 MB of records. An uploaded one now evicts those that were idle for 30 s, beyond the last 256,
+as a quota would: 43 KB became 5.5 KB with 300 recent ones. Differences from an earlier checkpoint would lose nothing, but make tail objects depend on each other. A lone keyed append has no producer.
 
 ## Collection
 
@@ -68,17 +71,20 @@ A time between two checkpoints replays the frames after the earlier one through 
 
 ## Requests
 
-Calculated for 30 days, at $0.005 for 1,000 PUTs or LISTs and $0.0004 for 1,000 GETs:
+The requests of one node were counted for a simulated day, with 2 active logs and 18 that get one keyed append a day. A tail object costs a PUT and 2 GETs. An upload of segment objects costs a PUT and a read for each,
+a key object and the collector's listing. The audit and the checks of the store cost at most 2,000 LISTs and 2,900 GETs a day. The table scales that to 60 nodes for 30 days, with 100 MB/s on 10,000 logs (Zipf 0.8) and one append a day on the
+others, at $0.005 for 1,000 PUTs or LISTs and $0.0004 for 1,000 GETs. Its last two rows are calculated only.
 
-| | 10,000 active logs, the others one append a day | All 100,000 active |
-|---|---|---|
-| Tail objects | $156 | $156 |
-| Segment objects, by size (100 MB/s) | $77 | $77 |
-| Segment objects, by age | at most $26 | $120 |
-| The collector's listings | at most $26 | at most $120 |
-| The collector's reads of directories | $25 | $25 |
-| The daily listing of logs with a retention, with a year of history | $45 | $45 |
-| **Sum** | **$355** | **$543** |
+| | Requests | Cost | Sum |
+|---|---|---|---|
+| Tail objects | 31 million | $181 | |
+| Segment objects | 22 million | $127 | |
+| Key objects, and the collector's listings | 7.8 million each | $81 | |
+| Audit and checks | | $20 | **$409** |
+| With a year's retention on every log: the daily search for expired objects | 13 million LISTs | $71 | **$480** |
+| With eviction: each replica reads each object | 130 million GETs | $58 | **$538** |
+
+Segment objects at 60 instead of 64 MiB save $12, because a fifth object took the rest. A search every 3.5 days would save $51, but keep $80 of expired objects.
 
 | Age of a segment object | Tail objects that a restore reads | Both costs by age, all active |
 |---|---|---|
@@ -168,5 +174,4 @@ In this order:
 4. **Eviction** is built behind a switch; see [tiering.md](tiering.md).
 5. **Undelete** is built; see [undelete.md](undelete.md).
 6. **A new store.** A counter beside the identity, repeated in the marks, lets an operator start the backup again after its objects are lost.
-7. **Size.** A checkpoint goes into each tail object whole, and has about 40 bytes for each producer. With 3,000 on each of 167 logs that is 20 MB a round, beside 8 MB of records.
-   Steady changes of a catalog of 100,000 logs upload it every 5 s, where deltas would do.
+7. **Size.** Steady changes of a catalog of 100,000 logs upload it every 5 s, where deltas would do.

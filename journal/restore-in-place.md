@@ -28,7 +28,27 @@ Internal logs are still copied whole (H6). So is a state from before the upgrade
 | Tail directories, on the planning node | Every range in memory: 21 million at the target | Consecutive ranges are joined while they arrive, except for a log's newest 8 |
 | Tail directories, on each node | Always | Only if a local log's state is not in segment objects. An undelete reads none |
 | Requests at a time | 32 | 256 |
-| Frames | All | Those whose keys no key object has, which is at most 3 hours or 64 MiB of a log |
+| Frames | All | Those whose keys no key object has, which is at most 3 hours or 60 MiB of a log |
 
 So a plan no longer proves that the oldest objects exist. A lost or damaged one fails only the reads of its records, where it formerly kept the whole log from starting. If a voter meets one while it collects keys, it omits the keys of those records, so
 that a repeat stores them again. The copy stops at it, because a store that lacks an object for a while must not make a gap permanent.
+
+## Measurements
+
+Three nodes, the load generator and SeaweedFS 4.18 shared three cores and one disk of a machine with a load average of 30 to 40; steal was not recorded. The load was open loop: 5,000 keyed payments a second with Zipf 0.8. Each figure is one run.
+The nodes were killed under load, and each acknowledged record of that load was compared. None differed, and none followed a lost one.
+
+| Case | Oldest lost record | Restore |
+|---|---|---|
+| 500 logs, 67 MiB | 4.0 s | 9.8 s |
+| That cluster after 8 s of load, with 389 logs not copied, while the first one had returned and took appends | 7.5 s | 8.1 s |
+| 10,000 logs, first version | 2.6 s | 72 s |
+| 10,000 logs, each voter restoring itself | Not compared | 48 s |
+| 100,000 logs with one replica and a key each, so 33,000 replicas on a node | 5.1 s | 193 s, of which the plan took about 25 |
+| 4 logs with 19 MiB, and with 1.2 GiB | Not compared | 1.1 s and 2.2 s |
+
+The first version let a voter stop once its log had a leader. It then queued for one of 16 snapshots, and for its key files. What remains is the synced key file of each replica, at about 170 a second on a node, so 10,000 small logs
+are slower than by copy (30 to 41 s), which wrote no key files. The target has 5,000 replicas on a node.
+
+Not measured: three hours of tail objects of 60 nodes. Each node would read 130,000 directories, and about 500,000 small ranges for their keys, and hold about 200 MB of ranges outside its budget until its logs are copied.
+The copy takes one log on each of two workers. It moved about 1,100 small logs a minute on three nodes, and by calculation needs days for a year of the target.

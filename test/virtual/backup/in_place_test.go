@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -55,6 +56,7 @@ func TestRestoreMakesAsManyRequestsWithALongerHistory(t *testing.T) {
 			c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
 				if request.Method == http.MethodGet && strings.Contains(request.URL.String(), "segments") {
 					requestCount.Add(1)
+					assert.Empty(t, request.URL.Query().Get("continuation-token")+request.URL.Query().Get("start-after"), "a second page is listed")
 				}
 				preventCopies(writer, request, upstream)
 			})
@@ -112,6 +114,17 @@ func TestClusterThatIsLostBeforeItsCopyIsRestoredFromBothBackups(t *testing.T) {
 		verification, err := c.Admin().VerifyBackup(t.Context(), &weirv1.VerifyBackupRequest{})
 		require.NoError(t, err)
 		require.Contains(t, fmt.Sprint(verification.Failures), "still being copied")
+		// No tail object has repeated the history, so each backup is needed.
+		for clusterID, objects := range sourceObjects {
+			deleteObjects(c, clusterID)
+			plan, err := c.Admin().Restore(t.Context(),
+				&weirv1.RestoreRequest{ObjectStore: virtual.ObjectStoreURL, ClusterId: getClusterID(t, c), Log: "log", NewName: "copy"})
+			require.NoError(t, err)
+			require.EqualValues(t, 1, plan.FailureCount)
+			for key, content := range objects {
+				c.ObjectStore.SetObject(key, content)
+			}
+		}
 
 		c.ObjectStore.SetFault(storetest.Forward)
 		verifyBackup(t, c)
