@@ -103,7 +103,7 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	for log, state := range led {
 		if offset := max(state.uploadedOffset, s.progress.getProgress(log).uploads.GetEnd().Offset); offset < state.nextOffset {
 			status.PendingLogCount++
-			age := time.Since(s.pendingTimes.findTime(local, log, offset))
+			age := time.Since(s.pendingTimes.findTime(local, log, offset, state.nextOffset))
 			status.OldestPendingSeconds = max(status.OldestPendingSeconds, age.Seconds())
 		}
 	}
@@ -153,17 +153,30 @@ type pendingTimeCache struct {
 type pendingRecord struct {
 	offset uint64
 	time   time.Time
+	// The log has ended at endOffset at endTime, which is monotonic. No record from there on is older, whatever its timestamp.
+	endOffset uint64
+	endTime   time.Time
 }
 
 // findTime returns the timestamp of the first record from offset on. For one that it cannot read, which is usually one that is
 // not applied yet, it returns the time of the first call.
-func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset uint64) time.Time {
-	if cached, found := c.records.Load(log); found && cached.(pendingRecord).offset == offset {
-		return cached.(pendingRecord).time
+// nextOffset is the end of the log.
+func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset, nextOffset uint64) time.Time {
+	cached, found := c.records.Load(log)
+	former, _ := cached.(pendingRecord)
+	if found && former.offset == offset {
+		return former.time
 	}
-	pending := pendingRecord{offset: offset, time: time.Now()}
+	pending := pendingRecord{offset: offset, time: time.Now(), endOffset: nextOffset, endTime: time.Now()}
 	if timestamp, found := local.FindTimestamp(log, offset); found {
 		pending.time = time.Unix(0, timestamp)
+	}
+	earliestTime := former.endTime
+	if found && offset < former.endOffset {
+		earliestTime, pending.endOffset, pending.endTime = former.time, former.endOffset, former.endTime
+	}
+	if pending.time.Before(earliestTime) {
+		pending.time = earliestTime
 	}
 	c.records.Store(log, pending)
 	return pending.time
