@@ -56,8 +56,8 @@ type capture struct {
 	firstOffset uint64
 	// formerByte is the end of the objects of another history that the log depends on, or 0.
 	formerByte uint64
-	// lastFrames ends at mark, unless it is empty. It was read ahead, or the replica's store lacks it.
-	lastFrames store.Chunk
+	// unapplied has the last frames, if the replica's store lacks them.
+	unapplied store.Chunk
 }
 
 // captureLog returns nil until the log's present history has begun. Before that entry, the state may be a part of two streams.
@@ -157,8 +157,8 @@ func (f *frameCopier) readChunk(ctx context.Context, c *capture, from store.Posi
 	if from.Byte >= c.mark.Byte {
 		return store.Chunk{Start: from, End: from}, nil
 	}
-	if len(c.lastFrames.Frames) > 0 && from.Byte >= c.lastFrames.Start.Byte {
-		return store.Chunk{Start: from, End: c.lastFrames.End, Frames: c.lastFrames.Frames[from.Byte-c.lastFrames.Start.Byte:]}, nil
+	if len(c.unapplied.Frames) > 0 && from.Byte >= c.unapplied.Start.Byte {
+		return store.Chunk{Start: from, End: c.unapplied.End, Frames: c.unapplied.Frames[from.Byte-c.unapplied.Start.Byte:]}, nil
 	}
 	sizeBytes := int(min(c.mark.Byte-from.Byte+exportMarginBytes, bucket.ChunkBytes, uint64(f.objectBytes)))
 	if cap(f.buffer) < sizeBytes {

@@ -163,7 +163,7 @@ func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids
 	if c == nil {
 		return false, err
 	}
-	c.lastFrames = unapplied
+	c.unapplied = unapplied
 	copier := s.newFrameCopier(local)
 	copier.objectBytes /= closingConcurrency
 	isUploaded, readErr, storeErr := s.putSegments(ctx, target, copier, c, func() bool { return false })
