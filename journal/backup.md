@@ -114,6 +114,12 @@ The 258 ms were in the first run after SeaweedFS's start, and their cause is not
 The three changes were not measured separately. 10,000 logs on three nodes are 20 times the target's active logs per node, and miss the 10 s at times. A round then takes 0.4 to 4 s, of which the PUT is 0.2 to 0.4 s.
 Capturing 32 logs concurrently gained nothing (longest round 2.9 and 3.9 s, against 4.0 and 1.4 s), and was dropped. Reading buffered frames without the disk scheduler gave 1.6 and 1.2 s, against 2.5 and 2.6 s.
 
+A later series with 10,000 logs and payments had at most 7.0 s at 5,000 appends/s (8.0 s once with 10 logs), 13 s at 15,000 and 20 s at 30,000. Of 13 stacks of a round, 9 waited for the read of one log's frames. Reading 32 logs at a time gave
+6.9 and 13.0 s at 20,000 appends/s, against 8.4, 13.0 and 7.2 s in alternating runs, and 19.8 and 15.2 s at 25,000, against 9.7 and 9.6 s with a slightly older build. It was reverted; see the commit "Read the new frames of many logs concurrently for a tail object".
+Shorter intervals cannot help: a record waits for two rounds once they take over 5 s. Keeping the new frames in memory until their upload would need no read, and is not built. 65 MB/s of random records on three such nodes also outran the uploads.
+
+Through SeaweedFS, 36.5 MB of keyed payments took 22.4% of their size in segment objects, with [packed frames](object-store.md#measurements).
+
 With SeaweedFS stopped for 5 minutes, none of 1.7 million appends of 300 bytes missed its deadline (p99 24 ms), the status had an age of 303 s, and the backup was current again after 11.5 s. In an earlier run, beside
 other tests and with an outage of 140 s, 6 timed out.
 
