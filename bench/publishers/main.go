@@ -24,6 +24,9 @@ type options struct {
 	binary, generatorBinary, dataDirectory string
 	generatorFlags, protocol               string
 	basePort                               int
+	// generatorMemory, unless empty, defers the generators' collections, each of which stops hundreds of publishers at once. That
+	// halved the p99. It is off because the first use of memory can stall a virtual machine; see journal/client-overload.md.
+	generatorMemory string
 	// nodeCores and generatorCores have one CPU list of taskset per process.
 	nodeCores, generatorCores     []string
 	publisherCount, logCount      int
@@ -44,6 +47,7 @@ func parseFlags() (*options, error) {
 	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "existing `directory` on the disk to use")
 	flag.StringVar(&o.generatorFlags, "generator-flags", "", "more `flags` of weir bench, separated by spaces")
 	flag.StringVar(&o.protocol, "protocol", "stream", "that of weir bench: stream, grpc, http or kafka")
+	flag.StringVar(&o.generatorMemory, "generator-memory", "", "heap `size`, such as 3GiB, below which a generator collects no garbage")
 	flag.IntVar(&o.basePort, "base-port", 0, "first port; each node takes up to four, and 0 selects free ones")
 	nodeCores := flag.String("node-cores", "0 1 2 3 4 5", "one CPU list per node, separated by spaces")
 	generatorCores := flag.String("generator-cores", "8-11 12-15 16-19 20-23 24-27 28-31", "one CPU list per generator")

@@ -138,9 +138,10 @@ func (t *trial) listLoadArguments(generatorIndex int) []string {
 func (t *trial) newCommand(ctx context.Context, generatorIndex int, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", t.generatorCores[generatorIndex]}, arguments...)...)
 	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(t.cluster.Addresses(), ","),
-		"WEIR_CA_CERT="+t.cluster.AuthorityPath, "WEIR_TOKEN_FILE="+t.cluster.TokenPath,
-		// A collection stops the hundreds of publishers of a generator at once, as it would not stop separate processes.
-		"GOGC=off", "GOMEMLIMIT=3GiB")
+		"WEIR_CA_CERT="+t.cluster.AuthorityPath, "WEIR_TOKEN_FILE="+t.cluster.TokenPath)
+	if t.generatorMemory != "" {
+		command.Env = append(command.Env, "GOGC=off", "GOMEMLIMIT="+t.generatorMemory)
+	}
 	return command
 }
 
