@@ -52,9 +52,28 @@ interval then halved with each response. At 21,000/s from 500 publishers:
 | Only after a wait of this connection; it falls to a quarter | 5,380 | The fifth or later |
 | **For 200 ms after any refusal; it falls to a quarter** | 7,940 and 8,710 | The fourth second |
 
+## The rows of the target
+
+At half the size: 1,500 cold Go publishers on three nodes of one core each, with one generator on three cores. That generator needs about 1.5 ms for a connection, and fell behind by over a second in many starts.
+
+| Case | Result |
+|---|---|
+| One of the three nodes frozen, killed or cut off at 15,000/s | No miss from the fault on. Two of the three runs missed in their cold start, with the generator 1.5 s behind |
+| Cold starts at 4,000/s with a timely generator, five runs | No miss; a p99 of 320 to 450 ms in the first second |
+| All restart, two runs | No miss, and 145 |
+| Power loss for 2 s; also with 3,000 logs and five repeats | No miss from 2 s after the start |
+| Highest step within a p99 of 50 ms | 20,000/s, although lower steps had up to 68 ms. 12 publishers had 53 ms at 30,000/s. No miss up to 55,000/s |
+| 60,000/s for 30 s | 38,600/s, but 7,700 in the worst second, with the generator 2 s behind. Half of the misses were timeouts. The p99 was 67, 106 and 36 ms from the third second after it |
+| 7,500 key lookups/s beside 4,500 appends/s | Two runs served all, with an appends' p99 of 46 ms against 31 and 35. Four on a busier machine missed 43 to 87% of the lookups, and appends too; the generator was saturated in the two that were examined |
+| 7,500 idle publishers | 380 MiB, and 4% of a core (1 to 7) |
+
+A connection costs a node about 1.1 ms, of which the key exchange is 30% and the signature 6%. Dropping ML-KEM would save a seventh, and was not done, because it lowers security. A restarted process has no ticket to resume.
+
 ## Wrong guesses
 
 - **A longer wait before a connection is late fills batches.** At 800 ms instead of 500, the late class ran out of time, and most refusals became timeouts.
 - **Faster handshakes are harmless.** The first two of 400 publishers then got their answer before the node had accepted 43 connections, and connected to every node. A grant now accepts 64.
 - **The nodes' garbage collector causes the p99 with thousands of publishers.** It was the generators', each of which stops 500 publishers at once. At 15,000/s on three one-core nodes the p99 was 56 ms,
-  26 ms without the generator's collections, and 24 ms without any. `bench/publishers` now turns the generators' off.
+  26 ms without the generator's collections, and 24 ms without any. `-generator-memory` turns the generators' off.
+- **That can be the default.** The one run on 32 cores with it, of b624d173 against 20c15e00, had 15 to 57% of steal on both sides, which fell from run to run. The first use of memory is the suspect.
+  Its last pair, at 15%, had 31,000 and 27,400/s of 108,000/s, where 36,000/s were just held. Neither recovered within 5 s. It shows nothing else.
