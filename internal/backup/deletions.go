@@ -80,7 +80,7 @@ func (s *Service) PlanUndelete(ctx context.Context, state *catalog.State, name s
 	return restore.PlanUndelete(ctx, target, state, restore.Request{StoreURL: s.stores.URL, Log: name, OpenBucket: s.openOriginBucket}, logID)
 }
 
-// finishClosingLogs marks each closing log that the node leads as deleted, once its segment objects are complete.
+// finishClosingLogs marks each closing log that the node leads as deleted, once its segment objects and key objects are complete.
 func (s *Service) finishClosingLogs(ctx context.Context) {
 	var state *catalog.State
 	var closing []ids.LogID
@@ -162,6 +162,10 @@ func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids
 	c, err := decodeCapture(log, saved)
 	if c == nil {
 		return false, err
+	}
+	// A new history has yet to upload the keys of removed records. The keyUploader does that, and reports its failures.
+	if status.KeyUpload.Start < min(status.KeyUpload.End, c.firstOffset) {
+		return false, nil
 	}
 	c.unapplied = unapplied
 	copier := s.newFrameCopier(local)

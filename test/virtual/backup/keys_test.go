@@ -171,3 +171,16 @@ func TestKeyObjectsStayUntilNoRestorableStateHasTheirKeys(t *testing.T) {
 		require.Empty(t, selectObjects(c, "/keys/"))
 	})
 }
+
+func TestUndeleteKeepsTheLiveKeyOfARemovedRecord(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		storeTrimmedKeys(t, c)
+		// Each later deletion follows at once, so the undeleted log has had no time to upload its keys by itself.
+		for end := keyedValueCount + 1; end <= keyedValueCount+3; end++ {
+			appendValues(t, c, keyedLog, end-1, end, keyedValueBytes)
+			require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: keyedLog}))
+			require.Positive(t, undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: keyedLog}).Log.FirstOffset)
+			requireDuplicates(t, c, keyedLog, end)
+		}
+	})
+}

@@ -151,3 +151,14 @@ func (l *keyedLog) recoverLogFrom(survivor *virtual.Node) (response *weirv1.Reco
 	})
 	return response
 }
+
+// waitForNewNodeID returns once node, which is one of three and has lost its WAL, has joined again.
+func (l *keyedLog) waitForNewNodeID(node *virtual.Node) {
+	l.WaitUntil("the node has joined again", func(ctx context.Context) error {
+		status, err := l.ListOthers(node)[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+		if err == nil && !slices.ContainsFunc(status.Nodes, func(s *weirv1.NodeStatus) bool { return s.Reachable && s.Node.Id > 3 }) {
+			return fmt.Errorf("nodes=%v", status.Nodes)
+		}
+		return err
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -240,13 +239,7 @@ func TestSoleReplicaWithoutItsWALKeepsTheKeysOfTrimmedRecords(t *testing.T) {
 		node := l.FindLeader(logName)
 		l.removeFiles(node, "/wal/")
 		node.Start()
-		l.WaitUntil("the node has joined again", func(ctx context.Context) error {
-			status, err := l.ListOthers(node)[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
-			if err == nil && !slices.ContainsFunc(status.Nodes, func(s *weirv1.NodeStatus) bool { return s.Reachable && s.Node.Id > 3 }) {
-				return fmt.Errorf("nodes=%v", status.Nodes)
-			}
-			return err
-		})
+		l.waitForNewNodeID(node)
 		l.recoverLog(node, logName)
 		l.FindLeader(logName)
 		l.requireDuplicates()
