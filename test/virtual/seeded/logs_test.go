@@ -27,6 +27,9 @@ type logState struct {
 	change *forcedChange
 	// maxFirstOffset is the end of the records that retention may have removed.
 	maxFirstOffset uint64
+	// requestedTrims has the offsets of trimLog that were not refused. One of this period has confirmed minFirstOffset.
+	requestedTrims []uint64
+	minFirstOffset uint64
 	// isRetentionUnknown means that a change of the retention has failed, and may take effect at any time.
 	isRetentionUnknown bool
 	probeWriter        *history.Writer

@@ -91,6 +91,7 @@ check_mutation 'missing key file is not fetched' node/keyfiles/fill.go 'return l
 check_mutation 'forced recovery drops the key files' node/keyfiles/recovery.go \
 	'iosched.Snapshot, endOffset)' 'iosched.Snapshot, 0)' repeat-keys
 check_mutation 'recent keys hold their records for the window' core/replica/replica.go 'r.fileKeys(now)' '' repeat-keys
+check_mutation 'requested trim removes another record' node/shard/trim.go 'EncodeTrim(offset)' 'EncodeTrim(offset + 1)' trim-log
 check_mutation 'holder is deleted before its release' control/catalog/state.go \
 	'log.ReplicaOn(replica.Node()) != replica' '!slices.Contains(log.Voters, replica)' lend-replica
 check_mutation 'upgrade entry precedes the cluster version' core/replica/settings.go \

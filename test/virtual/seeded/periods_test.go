@@ -57,12 +57,16 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 		if err != nil {
 			return err
 		}
+		require.GreaterOrEqual(s.t, contents.FirstOffset, log.minFirstOffset, "a confirmed trim was undone")
 		if contents.FirstOffset > log.maxFirstOffset {
 			// Only a gap may precede the first record, and a read passes that.
 			_, err := s.drawMember().Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(log.maxFirstOffset), Limit: 1})
-			require.NotEqual(s.t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, weirv1.ExtractError(err).GetCode(),
+			// The end of an earlier trim may also be among the offsets that a forced recovery has lost.
+			refusal := weirv1.ExtractError(err)
+			isLost := log.maxFirstOffset > 0 && refusal.GetRecoveryGeneration() > 0
+			require.False(s.t, refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE && !isLost,
 				"a log without retention was trimmed: %v", err)
-			if err != nil && weirv1.ExtractError(err).GetFirstOffset() == 0 {
+			if err != nil && !isLost && refusal.GetFirstOffset() == 0 {
 				return err
 			}
 		}
@@ -77,7 +81,7 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 func (s *scenario) beginPeriod(log *logState, change *forcedChange) {
 	s.logEvent("begins a period", "log", log.name, "change", change)
 	log.periodStartTime = s.getTime()
-	log.change = change
+	log.change, log.minFirstOffset = change, 0
 }
 
 func (s *scenario) readRecords(ctx context.Context, log *logState) (contents history.Contents, err error) {

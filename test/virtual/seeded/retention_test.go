@@ -3,6 +3,7 @@ package seeded
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,7 @@ func (s *scenario) changeRetentionOfLog(log *logState) {
 	log.isRetentionUnknown = tryOperation(s, adminClient.UpdateLog, request) == nil
 	if hadLimit && !log.isRetentionUnknown && s.endPeriod(log, operationTimeout) == nil {
 		log.maxFirstOffset = log.getLastPeriod().FirstOffset
+		log.allowRequestedTrims()
 	}
 }
 
@@ -82,7 +84,7 @@ func (s *scenario) checkTrims(log *logState, ended endedPeriod) {
 			"a log without retention lacks append=%+v", *operation)
 	}
 	for _, trim := range log.trims {
-		if !containsCall(period, trim.startTime, trim.endTime) {
+		if !containsCall(period, trim.startTime, trim.endTime) || slices.Contains(log.requestedTrims, trim.firstOffset) {
 			continue
 		}
 		if !log.hasAgeLimit() {

@@ -77,6 +77,7 @@ var actions = []action{
 	{"undelete-log", 3, (*scenario).undeleteLog},
 	{"restore-copy", 2, (*scenario).restoreCopy},
 	{"lose-object", 3, (*scenario).loseObject},
+	{"trim-log", 4, (*scenario).trimLog},
 }
 
 func TestSeeds(t *testing.T) {
