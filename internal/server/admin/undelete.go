@@ -16,7 +16,7 @@ import (
 func (s *Service) UndeleteLog(ctx context.Context, request *weirv1.UndeleteLogRequest) (*weirv1.UndeleteLogResponse, error) {
 	state, err := s.cluster.SyncCatalog(ctx)
 	if err == nil {
-		err = cmp.Or(catalog.ValidateName("log", request.Name), catalog.ValidateName("log", cmp.Or(request.NewName, request.Name)))
+		err = cmp.Or(catalog.ValidateLogName("log", request.Name), state.CheckNewLogName("log", cmp.Or(request.NewName, request.Name)))
 	}
 	if err == nil && state.ObjectStore == "" {
 		err = fmt.Errorf("%w: the cluster has no backup, so it keeps no deleted log", catalog.ErrPrecondition)

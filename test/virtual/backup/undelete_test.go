@@ -202,3 +202,21 @@ func TestLogThatNoCatalogObjectHasLeavesTheStoreAfterTheRestoreWindow(t *testing
 		require.Len(t, readValues(t, c, "log"), 10)
 	})
 }
+
+func TestLogsWithKafkasNamesAreUndeleted(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		verifyBackup(t, c)
+		for _, name := range []string{"_schemas", strings.Repeat("x", 254)} {
+			createLog(t, c, name, nil)
+			_, err := appendKeyed(t.Context(), c, name, "value")
+			require.NoError(t, err)
+			require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: name}))
+			for _, newName := range []string{"_" + name, name} {
+				undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: name, NewName: newName})
+				require.Len(t, readValues(t, c, newName), 1)
+			}
+		}
+		_, err := tryUndelete(t, c, &weirv1.UndeleteLogRequest{Name: "_schemas", NewName: "_kafka-groups-0"})
+		require.ErrorContains(t, err, "reserved")
+	})
+}
