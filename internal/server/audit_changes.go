@@ -36,15 +36,18 @@ func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName str
 	entry := slog.NewRecord(time.Now(), slog.LevelInfo, "administrative change", 0)
 	origin := s.logs.describeOrigin(ctx)
 	entry.Add("method", fullMethodName, "caller", origin.Caller, "remote_address", origin.Address)
-	entry.Add("request", string(encoded), "result", status.Code(callErr).String())
+	entry.Add("request", audit.RemoveSecrets(string(encoded)), "result", status.Code(callErr).String())
 	if callErr != nil {
-		entry.Add("error", status.Convert(callErr).Message())
+		entry.Add("error", audit.RemoveSecrets(status.Convert(callErr).Message()))
 	}
 	_ = s.config.Logger.Handler().Handle(ctx, entry) // There is nowhere else to report a failure to log.
 
 	kind := audit.KindChange
 	if code := status.Code(callErr); isDestructive(fullMethodName, request) && code != codes.NotFound && code != codes.InvalidArgument {
 		kind = audit.KindDestructive
+	}
+	if fullMethodName == weirv1.AdminService_TrimLog_FullMethodName {
+		kind = audit.KindTrim
 	}
 	if !audit.IsRefusal(callErr) { // auditRegistrar records that.
 		s.config.Audit.Record(kind, audit.Event{Origin: origin, Operation: fullMethodName, Detail: string(encoded)}, callErr)
@@ -62,7 +65,7 @@ func isDestructive(fullMethodName string, request any) bool {
 	return slices.Contains(destructiveMethods, path.Base(fullMethodName))
 }
 
-var destructiveMethods = []string{"DeleteLog", "TrimLog", "DeleteArchive", "DecommissionNode", "RevokeToken"}
+var destructiveMethods = []string{"DeleteLog", "DeleteArchive", "DecommissionNode", "RevokeToken"}
 
 // shortenNames omits the names beyond maxEncodedNameBytes, because JSON can take six times their size.
 func shortenNames(request *weirv1.CreateLogsRequest) *weirv1.CreateLogsRequest {

@@ -27,7 +27,7 @@ type AuditEvent struct {
 	// By the clock of the node.
 	TimeUnixNanos int64  `protobuf:"varint,1,opt,name=time_unix_nanos,json=timeUnixNanos,proto3" json:"time_unix_nanos,omitempty"`
 	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// "destructive", "change" (any other administrative one), "cursor" (a rewind or deletion) or "refusal".
+	// "destructive", "trim", "change" (any other administrative one), "cursor" (a rewind or deletion) or "refusal".
 	Kind string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "token:NAME", "certificate:NODE" or "anonymous".
 	Caller string `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`

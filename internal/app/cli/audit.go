@@ -20,7 +20,7 @@ func newAuditCommand(options *globalOptions) *cobra.Command {
 			"the others and fails.",
 		Example: "  weir audit --kind destructive --since 7d",
 	}
-	kinds := command.Flags().StringSlice("kind", nil, "list only these kinds: destructive, change, cursor or refusal")
+	kinds := command.Flags().StringSlice("kind", nil, "list only these kinds: destructive, trim, change, cursor or refusal")
 	since := command.Flags().Duration("since", 0, "list only the events of this last period, such as 1h; 0 is all")
 	limit := command.Flags().Uint32("limit", 100, "the most events to list; 0 is all")
 	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {

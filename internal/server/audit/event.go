@@ -17,6 +17,9 @@ type Kind string
 const (
 	// KindDestructive is an administrative change that may have removed records, a protection, a node or a token.
 	KindDestructive Kind = "destructive"
+	// KindTrim is a requested removal of a log's oldest records. Kafka Streams requests so many that they would displace
+	// the events of KindDestructive within an hour.
+	KindTrim Kind = "trim"
 	// KindChange is any other administrative change, or a destructive one that certainly had no effect.
 	KindChange Kind = "change"
 	// KindCursor is the rewind or deletion of a cursor.
@@ -26,7 +29,7 @@ const (
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{KindDestructive, KindChange, KindCursor, KindRefusal}
+var Kinds = []Kind{KindDestructive, KindTrim, KindChange, KindCursor, KindRefusal}
 
 const (
 	// maxDetailBytes and maxFieldBytes keep a page of events below weirv1.MaxMessageBytes.
@@ -68,7 +71,7 @@ type Event struct {
 	Operation, Detail, Result, Error string
 }
 
-// shorten returns a copy of valid UTF-8 that retains no part of a request.
+// shorten returns a copy of valid UTF-8 without secrets that retains no part of a request.
 func (e Event) shorten() Event {
 	for _, field := range []*string{&e.Caller, &e.Address, &e.Operation, &e.Result, &e.Error} {
 		*field = shortenText(*field, maxFieldBytes)
@@ -81,7 +84,7 @@ func shortenText(text string, maxBytes int) string {
 	if len(text) > maxBytes {
 		text = text[:maxBytes] + "..."
 	}
-	return strings.Clone(strings.ToValidUTF8(text, "?"))
+	return strings.Clone(RemoveSecrets(strings.ToValidUTF8(text, "?")))
 }
 
 // MergePage adds the events and problems of other to page, and keeps the newest PageSize events. Events of one time stay

@@ -60,7 +60,7 @@ func (l *Log) createEvent(kind Kind, event Event) *weirv1.AuditEvent {
 	}
 }
 
-// Record adds event with the result of its call, which is err. Only for KindDestructive does it wait for the disk.
+// Record adds event with the result of its call, which is err. Only for KindDestructive and KindTrim does it wait for the disk.
 func (l *Log) Record(kind Kind, event Event, err error) {
 	if l == nil {
 		return
@@ -71,7 +71,7 @@ func (l *Log) Record(kind Kind, event Event, err error) {
 		event.Origin = event.removePort()
 	}
 	l.queues[kind].addEvent(event)
-	if kind == KindDestructive {
+	if kind == KindDestructive || kind == KindTrim {
 		l.queues[kind].flush()
 	}
 }

@@ -156,3 +156,37 @@ func TestOnlyAClusterAdminRemovesAProtection(t *testing.T) {
 		require.Equal(t, `token:admin UpdateLog OK {"name":"payments","protected":false}`, listAuditLines(t, n, "destructive")[0])
 	})
 }
+
+// Kafka Streams trims each partition of its repartition topics twice a minute.
+func TestTrimsDisplaceNoDeletionFromTheAuditLog(t *testing.T) {
+	runSecuredNode(t, func(t *testing.T, c *virtual.Cluster, n *virtual.Node) {
+		c.CreateLogs(1, "obsolete")
+		_, err := n.Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "obsolete"})
+		require.NoError(t, err)
+		_, err = n.Logs.Append(t.Context(), newAppend(1))
+		require.NoError(t, err)
+		_, err = n.Admin.TrimLog(t.Context(), &weirv1.TrimLogRequest{Name: logName, BeforeOffset: 1})
+		require.NoError(t, err)
+		n.LosePower()
+		n.Start()
+		c.WaitUntilHealthy()
+		require.Equal(t, []string{`token:admin DeleteLog OK {"name":"obsolete"}`}, listAuditLines(t, n, "destructive"))
+		require.Equal(t, []string{`token:admin TrimLog OK {"name":"payments","before_offset":1}`}, listAuditLines(t, n, "trim"))
+	})
+}
+
+func TestSecretsInARequestStayOutOfTheAuditLog(t *testing.T) {
+	runSecuredNode(t, func(t *testing.T, c *virtual.Cluster, n *virtual.Node) {
+		secret := createToken(t, c, "reader", weirv1.Right_RIGHT_READ)
+		_, err := n.Admin.RevokeToken(t.Context(), &weirv1.RevokeTokenRequest{Name: secret})
+		require.ErrorContains(t, err, secret)
+		_, err = n.Admin.Restore(t.Context(), &weirv1.RestoreRequest{ObjectStore: "s3://id:pass/word@bucket/prefix", Confirm: true})
+		require.Error(t, err)
+		page, err := n.Admin.ListAuditEvents(t.Context(), &weirv1.ListAuditEventsRequest{})
+		require.NoError(t, err)
+		require.NotContains(t, page.String(), secret)
+		require.NotContains(t, page.String(), "pass/word")
+		require.Contains(t, page.Events[0].Detail, "s3://***@bucket/prefix")
+		require.JSONEq(t, `{"name":"weir_***"}`, page.Events[1].Detail)
+	})
+}
