@@ -146,6 +146,7 @@ func (s *Server) replaceConfigs(ctx context.Context, sender *call, request *kmsg
 			for _, config := range resource.Configs {
 				change.setConfig(config.Name, config.Value)
 			}
+			change.keepHiddenGuards(listPartitions(change.state, resource.ResourceName))
 		})
 		response.Resources = append(response.Resources, kmsg.AlterConfigsResponseResource{
 			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
@@ -153,6 +154,25 @@ func (s *Server) replaceConfigs(ctx context.Context, sender *call, request *kmsg
 		})
 	}
 	return response
+}
+
+// keepHiddenGuards omits each value that repeats what DescribeConfigs shows, which is partition 0, and that would lower the
+// retention of another partition or remove its protection.
+func (c *configChange) keepHiddenGuards(partitions []*catalog.Log) {
+	omitHiddenReduction := func(limit **uint64, getLimit func(catalog.Settings) uint64) {
+		shown := getLimit(partitions[0].Settings)
+		isHigher := func(log *catalog.Log) bool {
+			return log != nil && (getLimit(log.Settings) == 0 || getLimit(log.Settings) > shown)
+		}
+		if *limit != nil && **limit == shown && shown != 0 && slices.ContainsFunc(partitions, isHigher) {
+			*limit = nil
+		}
+	}
+	omitHiddenReduction(&c.update.RetentionMs, func(settings catalog.Settings) uint64 { return uint64(settings.RetentionAge.Milliseconds()) })
+	omitHiddenReduction(&c.update.RetentionBytes, func(settings catalog.Settings) uint64 { return settings.RetentionBytes })
+	if !c.update.GetProtected() && !isProtected(partitions[0]) {
+		c.update.Protected = nil
+	}
 }
 
 func (s *Server) alterConfigs(

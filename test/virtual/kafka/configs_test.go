@@ -148,3 +148,30 @@ func TestCompressionTypeSelectsTheStoredCodec(t *testing.T) {
 		}
 	})
 }
+
+// DescribeConfigs shows only partition 0, and a client must send back all of it to change one value with AlterConfigs.
+func TestAlterConfigsKeepsTheGuardsThatAClientCannotSee(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		b := connectBroker(t, c, c.Nodes[0])
+		requireCode(t, nil, b.createTopic(topicName, 3, 3, "retention.ms", "5000"))
+		requireCode(t, nil, b.setConfig("retention.bytes", "9000"))
+		for _, update := range []*weirv1.UpdateLogRequest{
+			{Name: "payments-1", RetentionMs: new(uint64), RetentionBytes: new(uint64(20_000))}, {Name: "payments-2", Protected: new(true)},
+		} {
+			_, err := c.Admin().UpdateLog(t.Context(), update)
+			require.NoError(t, err)
+		}
+		values := b.describeConfigs(topicName, true)
+		values["segment.ms"] = "60000"
+		requireCode(t, nil, b.replaceConfigs(topicName, values))
+		require.Equal(t, values, b.describeConfigs(topicName, true))
+		require.Equal(t, map[string]uint64{"payments-0": 5000, "payments-1": 0, "payments-2": 5000}, listRetentionsByLog(t, c))
+		description, err := c.Admin().DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: "payments-1"})
+		require.NoError(t, err)
+		require.EqualValues(t, 20_000, description.Settings.RetentionBytes)
+		requireCode(t, kerr.PolicyViolation, b.deleteTopic(topicName))
+
+		requireCode(t, nil, b.setConfig("retention.ms", "5000"))
+		require.Equal(t, map[string]uint64{"payments-0": 5000, "payments-1": 5000, "payments-2": 5000}, listRetentionsByLog(t, c))
+	})
+}

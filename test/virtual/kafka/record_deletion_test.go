@@ -13,6 +13,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func newDeleteRecordsRequest(offset int64) *kmsg.DeleteRecordsRequest {
@@ -129,6 +130,38 @@ func TestDeleteRecordsThatWaitedForItsTimeoutRemovesNothing(t *testing.T) {
 		require.NoError(t, err)
 		requireCode(t, kerr.RequestTimedOut, response.(*kmsg.DeleteRecordsResponse).Topics[0].Partitions[0].ErrorCode)
 		require.Zero(t, b.listOffset(topicName, earliestTimestamp).Offset)
+	})
+}
+
+// The request's timeout passes after the check of its catalog, while the leader confirms the partition's end.
+func TestDeleteRecordsThatIsLateAfterItsPlanRemovesNothing(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		const delay = 20 * time.Millisecond
+		b := connectBroker(t, c, leader)
+		requireCode(t, nil, b.produceBatch(newBatch("a")).ErrorCode)
+		names := []string{c.Nodes[0].Name, c.Nodes[1].Name, c.Nodes[2].Name}
+		c.Network.SetLinks(names, names, network.Conditions{Delay: delay})
+		deleteAfterPoll := func(offset int64, timeout time.Duration) (errorCode int16) {
+			poll, request := newFetchRequest(topicName, 1), newDeleteRecordsRequest(offset)
+			poll.MaxWaitMillis, request.TimeoutMillis = 2000, int32(timeout.Milliseconds())
+			b.sendRequest(poll)
+			b.sendRequest(request)
+			_, err := b.receiveResponse(poll)
+			require.NoError(t, err)
+			response, err := b.receiveResponse(request)
+			require.NoError(t, err)
+			return response.(*kmsg.DeleteRecordsResponse).Topics[0].Partitions[0].ErrorCode
+		}
+		startTime := time.Now()
+		requireCode(t, nil, deleteAfterPoll(0, time.Minute))
+		timeout := time.Since(startTime) - delay
+		requireCode(t, nil, deleteAfterPoll(0, timeout)) // The check of the catalog passes.
+
+		requireCode(t, kerr.RequestTimedOut, deleteAfterPoll(-1, timeout))
+		require.Zero(t, b.listOffset(topicName, earliestTimestamp).Offset)
+		trims, err := c.Admin().ListAuditEvents(t.Context(), &weirv1.ListAuditEventsRequest{Kinds: []string{"trim"}})
+		require.NoError(t, err)
+		require.Empty(t, trims.Events, "a trim was attempted")
 	})
 }
 
