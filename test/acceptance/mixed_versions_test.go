@@ -4,6 +4,8 @@ package acceptance
 
 import (
 	"fmt"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,4 +125,20 @@ func TestForcedDeletionThroughAReleasedNodeLeavesAnArchive(t *testing.T) {
 	archives := runThrough(released, "archive", "list")
 	require.Regexp(t, released.Name+" +refunds +forced-deletion", archives)
 	require.Regexp(t, released.Name+" +payments +forced-deletion", archives)
+}
+
+func TestFlagsThatAReleasedNodeWouldIgnoreAreRefused(t *testing.T) {
+	c := startMixedCluster(t, buildCommit(t, formerCommit), 1)
+	for _, node := range c.Nodes[:2] {
+		require.NoError(t, node.WaitUntilReady(t.Context()))
+		for _, arguments := range []string{
+			"log create refunds --protected", "log update payments --protected", "token create brief --grant read --expires-in 1h",
+		} {
+			command := exec.CommandContext(t.Context(), binaryPath, strings.Fields(arguments)...)
+			command.Args = append(command.Args, "--servers", node.Address, "--ca-cert", c.AuthorityPath, "--token-file", c.TokenPath)
+			output, err := command.CombinedOutput()
+			require.Error(t, err, "%s through %s: %s", arguments, node.Name, output)
+			require.Contains(t, string(output), "cluster version")
+		}
+	}
 }

@@ -142,6 +142,9 @@ func (o *globalOptions) setAdminAction(
 	command *cobra.Command, defaultTimeout time.Duration, action adminAction,
 ) *cobra.Command {
 	return o.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		if err := checkServerKnowsFlags(ctx, command, cluster.Admin()); err != nil {
+			return err
+		}
 		return action(ctx, cluster.Admin(), arguments)
 	})
 }
