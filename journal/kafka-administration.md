@@ -49,3 +49,25 @@ librdkafka's source decided both cases.
   franz-go's suite takes the listing for support, and runs one more test, which fails.
 
 Sarama 1.63 repeats its search for a transaction coordinator for 5 s, and franz-go fails at once. Those two were run by hand. `TestKafkaClientsStopAtAbsentFeatures` has Java, librdkafka and KafkaJS.
+
+## Independent test
+
+Four processes with a backup took one idempotent producer for each of four partitions, uncompressed and in three codecs. Beside DeleteRecords at random offsets ran Fetches with seeks, reads by time
+and key lookups. The faults were `kill -9` of one node or all, SIGSTOP, power losses, loans and erased directories. Each value follows from its offset, and each first offset had to lie between the
+highest confirmed and the highest requested trim. A planted wrong value was reported.
+
+| Run | Acknowledged | Confirmed DeleteRecords | Fetched | Faults | Wrong |
+|---|---|---|---|---|---|
+| 120 s, then a restore of each partition and an undelete | 325,494 | 283 | none, by a defect of the checker | 31 | 0 |
+| 150 s, likewise | 398,069 | 398 | 5,521,723 | 31 | 0 |
+| A rolling upgrade from ffa0747, then 30 s of faults | 208,207 | 135, none before its end | 1,886,059 | 5 | 0 |
+
+100 idempotency keys whose records were trimmed still gave their offsets after a crash of all nodes, a restore and an undelete. 300 consumers that sought at random, and so abandoned
+read-aheads, got 465,101 right records, and the nodes peaked at 208 of 256 MiB. Topics `T`, `T-0` and `T-1` kept their records apart. The seeded runs now have the action `trim-log`.
+
+| Found | Fix |
+|---|---|
+| A client that changed one value with AlterConfigs sent back the others as described. That lowered the longer retention of another partition and removed its protection, because DescribeConfigs shows only partition 0. | Such a value is omitted from the update. A refusal would have stopped tools that have no other request. IncrementalAlterConfigs still sets all partitions. |
+| `weir log undelete` refused `_schemas`, and every other name that only Kafka's rules allow. | It has the rules of a creation. |
+
+Left: `validate_only` does not test a protection, and a cursor's lag includes the records that were removed after it, as in Kafka.

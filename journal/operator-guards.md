@@ -61,3 +61,17 @@ With 100,000 logs of three replicas, 188,630 cursors of 94,116 names, and three 
 | The status page, until its tables; a log's details | 5.5; 0.1 |
 
 The aim was two cursors in every log. At a `memory-limit` of 5 GiB, the budget of cursors was full at 188,630.
+
+## Independent test
+
+On real processes, a protected log refused a deletion, also a forced one and that of its topic, DeleteRecords, and a lower retention through both interfaces. With an expiring token, the last append and
+record of three `weir append`, three `weir read --follow`, a librdkafka producer and a group member came before its expiry. 9,000 refusals with distinct paths of 900 bytes left 3.3 MB of events.
+Cursor names with markup, quotes, slashes and dots stayed text in the CLI, the metrics and HTTP paths.
+
+| Found | Fix |
+|---|---|
+| During an upgrade, a node of v0.3.0 ignored the new fields. `--protected` reported success, and `--expires-in` gave a token that never expires. | With such a flag, the command first calls a method that v0.3.0 lacks. Reading the result back would have needed an undo. A token without `monitor` leaves one refusal in the audit log. Other programs are not covered. |
+| `weir token revoke SECRET`, a likely mistake after a leak, wrote the valid secret to the audit log and to stderr. So did a password in the URL of a restore. | Both are masked. |
+| Trims were of the kind `destructive`. Kafka Streams sends two a minute for each partition, so 100 partitions on a node would displace every deletion within about an hour. | They have their own kind. |
+
+A protection does not prevent a confirmed change to one replica.
