@@ -35,7 +35,7 @@ func openSet(t testing.TB, options Options) *Set {
 }
 
 func makeHash(number uint64) sequencer.KeyHash {
-	return sequencer.HashKey(strconv.FormatUint(number, 10))
+	return sequencer.HashLegacyKey(strconv.FormatUint(number, 10)) // The file in testdata has these hashes.
 }
 
 // makeKeys returns a distinct key for each offset, all of one creation time.
