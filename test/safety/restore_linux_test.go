@@ -1,6 +1,6 @@
 package safety
 
-// These tests follow "Copy and restore" in docs/operations.md.
+// These tests follow "Copy and restore" in docs/recovery.md.
 
 import (
 	"fmt"

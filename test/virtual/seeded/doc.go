@@ -6,7 +6,7 @@
 // needed, and a node may exit only after a failed write. While faults last, a log with one faulty replica must take
 // appends, and the status must tell which logs take none. Each run ends with a healthy cluster whose replicas are equal.
 //
-// Other actions follow the restores, forced recoveries and forced deletions of docs/operations.md. Every acknowledged
+// Other actions follow the restores, forced recoveries and forced deletions of docs/recovery.md. Every acknowledged
 // record must then be in its log or in an archive, unless the action has erased all its copies.
 //
 // Half of the seeds have an object store with faults of its own, and end with a restore of each log.

@@ -1,6 +1,6 @@
 package seeded
 
-// This file follows the procedures of "Copy and restore" and "A lost majority" in docs/operations.md.
+// This file follows the procedures of "Copy and restore" and "A lost majority" in docs/recovery.md.
 
 import (
 	"context"
