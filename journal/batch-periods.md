@@ -107,3 +107,21 @@ The later changes were measured with two clusters at the same time on the same c
 | Profile-guided optimization, again | 65 and 64, against 64 and 69 | Dropped. The build takes 180 CPU seconds |
 | Apply waits 500 or 1,000 ms instead of 200 | By the samples of apply, 3.5 and 4.6% of the whole | Dropped. It holds that much more in the entry cache, and delays uploads |
 | Each node on one core instead of four shared ones | 52 against 58, in sequence | Not built. It shows what moving between cores costs, but a node cannot choose a core for itself |
+
+## Result
+
+Commit 20ee0604 has these changes, [polled lanes](polled-lanes.md) and [the released processor](io-uring.md). [The manual](../docs/performance.md#cpu-time-per-append) has its runs.
+
+| Share of ffa0747's CPU time | Before | Now | Target | p99 in ms; its limit |
+|---|---|---|---|---|
+| 12 nodes, 60,000/s, 10 publishers | 40% | **32%** | 25% | 17; 20 |
+| 300 publishers | 67% | **51%** | 40% | **31**; 20 |
+| 12 nodes, 8,000/s | 75% | 40% | 55% | **14**; ffa0747's, which was 6.9 here and 15 to 19 in earlier series |
+| 3 nodes, 40,000/s | 79% | **44%** | 40% | 9.5; 10. On a slower machine it was 10.4 to 13 |
+| A round trip of 2 ms, and keys | | **94%** | 60% | |
+
+The last row is not of the target's size, and the kernel had no `netem`. Six nodes shared four cores of a busy machine at 20,000/s, with `weir fault set --network-delay 1ms`. Both builds were patched to see that delay in their lowest round trip.
+In turn, ffa0747 took 121, 126 and 113 µs, and f8d7dfc7 took 116, 114 and 107. Both batch there. The injection makes a goroutine for each write, and the scheduler was 22% of the profile.
+
+What remains is flat. With 10 publishers the shard takes a fifth, and no function in it 3%. With 300, an append has a client exchange almost to itself, which costs 50 µs; those sockets could be polled as the peers' are.
+One acknowledgement per frame and one checksum from the client to the disk are still not built.
