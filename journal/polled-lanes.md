@@ -12,7 +12,7 @@ the Go scheduler and a second read that found nothing. The frame was then decryp
 | Let the reading goroutines wait for the cycle | Not built. The runtime keeps every socket in its `epoll` set, so an arrival wakes a thread even if no goroutine waits |
 | An `epoll` set of our own, on duplicates of the descriptors | Not built. It replaces `net.Conn`, and slows the node that does not batch. Only it could cover hundreds of publishers' sockets |
 | **`SO_RCVLOWAT` of 128 KiB, and a read of each replication lane in each cycle** | Kept. Linux then wakes nobody for less, yet a read that does not block returns what is there. Lowering it wakes the reader |
-| Also poll every 0.4 or 0.7 ms until the period's appends are committed, and answer at once | Dropped. See the last row below |
+| Also poll every 0.4 or 0.7 ms until the period's appends are committed, and answer at once | Dropped: it did not lower the p99, in the last row below. It was a throwaway patch, and is not in the history |
 
 The goroutine of a lane remains, and takes turns with the loop. It reads whatever exceeds 128 KiB, so a high rate is still decrypted concurrently, and it sees the end of the connection at once.
 The control lane is never polled, so votes, reads and heartbeats do not wait. The probes on the replication lane wait for up to 3.6 ms at each end, against the 10 ms from which a round trip counts as worse.
