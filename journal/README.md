@@ -154,6 +154,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Last reading before the first release](release-reading.md)
 - [The final check](final-check.md)
 - [Package splits and packed statements](layout.md)
+- [Shortening the manual](manual.md)
 
 ## Bugs
 
