@@ -41,6 +41,8 @@ type progress struct {
 	// Invariant: recovery.TargetIndex is zero in FollowerReplicating.
 	recovery   SnapshotRequest
 	pauseCount uint32
+	// urgencyEndTime is set by SetUrgent.
+	urgencyEndTime time.Duration
 	// isOutsideCommitQuorum is true if the last commit did not need this follower. It still overtakes one that becomes
 	// slow.
 	isOutsideCommitQuorum bool

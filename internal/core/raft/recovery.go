@@ -2,6 +2,12 @@ package raft
 
 // This file holds the leader's side of replicating -> paused -> recovering -> replicating.
 
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
 // maxWriteTimeoutCount is the number of probe timeouts, about a second, after which a follower's write has stalled.
 const maxWriteTimeoutCount = 3
 
@@ -31,7 +37,9 @@ func (r *Raft) shouldPause(p *progress) bool {
 
 // isUrgent reports whether the log's commits wait for p. That matters only to a follower that recovers or is slow.
 func (r *Raft) isUrgent(p *progress) bool {
-	if p.state != FollowerReplicating {
+	if r.now < p.urgencyEndTime {
+		return true
+	} else if p.state != FollowerReplicating {
 		return r.isRequired(p)
 	}
 	if p.status.Health == 0 || !r.configuration().IsVoter(p.id) {
@@ -42,6 +50,13 @@ func (r *Raft) isUrgent(p *progress) bool {
 		return other != p && other.isReplicating() && other.match >= r.commit &&
 			other.creditLimit.Covers(r.log.totalAt(r.log.last))
 	})
+}
+
+// SetUrgent makes a leader treat follower id as needed until endTime, although the others form a quorum.
+func (r *Raft) SetUrgent(id ids.ReplicaID, endTime time.Duration) {
+	if p := r.findFollower(id); p != nil {
+		p.urgencyEndTime = endTime
+	}
 }
 
 // updateRecovery pauses p if necessary, and tells it when the quorum needs it.

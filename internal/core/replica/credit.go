@@ -61,7 +61,7 @@ func (r *Replica) isShortOfCredit(credit raft.LogSize) bool {
 
 func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
 	r.updateBacklog()
-	if r.awaitsHistory() {
+	if r.awaitsHistory() || r.isReturning() {
 		return raft.LogSize{}
 	}
 	reserve := credit.NoReserve

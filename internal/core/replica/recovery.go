@@ -40,7 +40,7 @@ type recoveryState struct {
 // updateRecovery keeps the host's transfer in step with what the leader has asked for.
 func (r *Replica) updateRecovery() {
 	state := &r.recovery
-	request := r.core.Recovery()
+	request := cmp.Or(r.core.Recovery(), r.planReturn())
 	leader := r.core.Leader()
 	if request.TargetIndex > 0 && !state.isPaused {
 		state.isPaused = true
@@ -103,6 +103,7 @@ func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequenc
 		return
 	}
 	r.hasMissingRange = checkpoint.LacksHistory
+	r.finishReturn()
 	r.recovery.installing = &checkpoint
 	r.recovery.isInstalling = true
 	r.recovery.installIndex = checkpoint.Index

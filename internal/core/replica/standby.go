@@ -24,6 +24,11 @@ const (
 	pausedSampleInterval = 2 * time.Second
 	// standbyRetryDelay follows a standby that has gained nothing because the sources were the limit.
 	standbyRetryDelay = time.Minute
+	// recallDelay is the wait of an append, beyond the round trips, from which its leader ends the standbys. It leaves them
+	// most of the append's timeout for their tails.
+	recallDelay = 250 * time.Millisecond
+	// recallRetryDelay follows a standby that the leader has ended for a cause that the replica cannot see.
+	recallRetryDelay = 10 * time.Second
 )
 
 // FillProgress describes the transfers to a node on which replicas lack history. The rates are in bytes per second.
@@ -51,6 +56,8 @@ type standbyState struct {
 	// the disk busy.
 	gainTime, usefulTime time.Duration
 	retryTime            time.Duration
+	// returnDeadline is when a replica whose standby has ended early stops waiting for its tail, and takes entries instead.
+	returnDeadline time.Duration
 
 	writes writeRateMeter
 	// entryBytes is the mean size of the latest entries that the replica has sequenced, up to sampledIndex and sampledBytes.
@@ -119,7 +126,10 @@ func (r *Replica) maybeBeginStandby(now time.Duration, progress *FillProgress, w
 }
 
 // mayStandBy reports whether the log commits just as well without the replica, which could return with a tail.
-func (r *Replica) mayStandBy() bool {
+func (r *Replica) mayStandBy() bool { return !r.standby.isUrgent && r.hasHealthyPeersForStandby() }
+
+// hasHealthyPeersForStandby is mayStandBy without the leader's opinion.
+func (r *Replica) hasHealthyPeersForStandby() bool {
 	configuration, _ := r.core.Configuration()
 	isUnhealthyPeer := func(id ids.ReplicaID) bool {
 		node := id.Node()
@@ -127,7 +137,7 @@ func (r *Replica) mayStandBy() bool {
 		return id != r.id && (r.host.GetHealth(node).State != health.Healthy || slices.Contains(r.suspectedNodes, node) ||
 			!CanTakeOverInTime(r.getFsyncDelay(node)))
 	}
-	return !r.isLeader() && !r.standby.isUrgent && r.allowsTail() && !r.defersHistory() &&
+	return !r.isLeader() && r.allowsTail() && !r.defersHistory() &&
 		configuration.IsVoter(r.id) && !configuration.IsJoint() && !slices.ContainsFunc(configuration.Voters, isUnhealthyPeer)
 }
 
@@ -141,14 +151,43 @@ func (r *Replica) updateStandby(now time.Duration) {
 	if !r.hasMissingRange && (!r.recovery.isPaused || !s.isActive) {
 		r.standby = nil
 	} else if s.isActive && !r.mayStandBy() {
-		s.isActive = false
+		s.isActive, s.returnDeadline = false, now+reportedStallDuration
+		if r.hasHealthyPeersForStandby() {
+			s.retryTime = now + recallRetryDelay
+		}
 	} else if s.isActive && r.isDue(now, s.usefulTime+standbyGainTimeout) {
 		s.isActive, s.retryTime = false, now+standbyRetryDelay
+	}
+	if s.returnDeadline != 0 && r.isDue(now, s.returnDeadline) {
+		s.returnDeadline = 0
+		r.core.ReportStatus()
 	}
 	if wasActive && !r.isOnStandby() {
 		r.core.ReportStatus()
 	} else if s.isActive {
 		r.scheduleTick(now + speedCheckInterval)
+	}
+}
+
+// isReturning reports whether the replica skips what it has missed on standby. Its leader may not have paused it yet, and
+// would then send up to a checkpoint interval of entries before any new one.
+func (r *Replica) isReturning() bool {
+	return r.standby != nil && r.standby.returnDeadline != 0 && !r.standby.isActive && !r.isLeader() && r.allowsTail() &&
+		r.core.LeaderCommitIndex() > r.core.LastIndex()
+}
+
+// planReturn returns the request for the tail of a replica that isReturning, or zero. The leader has committed its target.
+func (r *Replica) planReturn() raft.SnapshotRequest {
+	if !r.isReturning() {
+		return raft.SnapshotRequest{}
+	}
+	return raft.SnapshotRequest{TargetIndex: r.core.LastIndex() + 1, Urgent: true}
+}
+
+// finishReturn follows the installation of a snapshot.
+func (r *Replica) finishReturn() {
+	if r.standby != nil {
+		r.standby.returnDeadline = 0
 	}
 }
 
@@ -162,9 +201,28 @@ func (r *Replica) isSpareStandby() bool {
 	return r.isOnStandby() && r.standby.isVoluntary && r.host.Now() < r.standby.gainTime+standbyGainTimeout
 }
 
-// observeStandbys lets appends wait for the tail of a standby as for a hand-over.
+// observeStandbys lets appends wait for the tail of a standby as for a hand-over. It ends the standby if they wait long,
+// because the other voters can be too slow without any verdict on their health, as behind a limited link.
 func (r *Replica) observeStandbys(now time.Duration) {
-	if slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return f.Reachable && f.Health == hintStandby }) {
+	for _, follower := range r.getFollowers() {
+		if !follower.Reachable || follower.Health != hintStandby {
+			continue
+		}
 		r.leadership.standbyEndTime = now + reportedStallDuration
+		if r.measureAppendWait(now) >= recallDelay+r.computeHandoverDelay() {
+			r.core.SetUrgent(follower.ID, r.leadership.standbyEndTime)
+			r.needsCoreFlush = true
+		}
 	}
+}
+
+// measureAppendWait returns for how long the oldest append has waited for the followers.
+func (r *Replica) measureAppendWait(now time.Duration) (wait time.Duration) {
+	if pending := &r.proposals.pending; pending.length > 0 {
+		wait = now - pending.get(0).time
+	}
+	if waiting := &r.admission.waiting; waiting.length > 0 && r.admission.waitRefusal.cause == CauseQuorumCredit {
+		wait = max(wait, now-waiting.get(0).arrivalTime)
+	}
+	return wait
 }

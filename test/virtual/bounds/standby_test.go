@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const (
@@ -33,6 +34,7 @@ func newStandbyLoad(duration time.Duration) loadgen.Config {
 // laggingLog is a log whose follower has just returned.
 type laggingLog struct {
 	t                       *testing.T
+	cluster                 *virtual.Cluster
 	name                    string
 	leader, other, follower *virtual.Node
 	returnTime              time.Time
@@ -40,8 +42,12 @@ type laggingLog struct {
 
 // restartFollower stops a follower of log for absence, and calls prepare before it reaches its peers again.
 func restartFollower(t *testing.T, c *virtual.Cluster, log string, prepare func(follower *virtual.Node)) *laggingLog {
+	return restartFollowerAfter(t, c, log, absence, prepare)
+}
+
+func restartFollowerAfter(t *testing.T, c *virtual.Cluster, log string, absence time.Duration, prepare func(*virtual.Node)) *laggingLog {
 	replicas := c.FindReplicas(log)
-	l := &laggingLog{t: t, name: log, other: replicas[1], leader: replicas[0], follower: replicas[2]}
+	l := &laggingLog{t: t, cluster: c, name: log, other: replicas[1], leader: replicas[0], follower: replicas[2]}
 	l.follower.Kill()
 	const startDuration = 2 * time.Second
 	time.Sleep(absence - startDuration)
@@ -122,8 +128,15 @@ func TestStandbyReplacesAFailedVoterWithoutAMiss(t *testing.T) {
 		// lacksHistory is false once the standby copies what it has missed during its fetch.
 		lacksHistory bool
 	}{
-		"leader":    {func(l *laggingLog) { l.leader.LosePower() }, true},
-		"follower":  {func(l *laggingLog) { l.other.LosePower() }, true},
+		"leader":   {func(l *laggingLog) { l.leader.LosePower() }, true},
+		"follower": {func(l *laggingLog) { l.other.LosePower() }, true},
+		// No verdict names a link that carries half of the load.
+		"limited link": {func(l *laggingLog) {
+			limit := network.Conditions{BytesPerSecond: standbyLoadBytes / 2}
+			l.cluster.Network.SetInterface(l.other.Name, network.Conditions{}, limit)
+			time.Sleep(6 * time.Second)
+			l.cluster.Network.Heal()
+		}, true},
 		"hung disk": {func(l *laggingLog) { l.other.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1}) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,6 +152,23 @@ func TestStandbyReplacesAFailedVoterWithoutAMiss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader pauses a follower only once it has a checkpoint beyond it, which by default can take 10 s.
+func TestStandbyThatIsNotPausedYetSkipsWhatItHasMissed(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		const longAbsence = 13 * time.Second
+		load := newStandbyLoad(longAbsence + 11*time.Second)
+		load.Logs = 4
+		requireNoMiss(t, c, load, func() {
+			l := restartFollowerAfter(t, c, load.FormatLogName(0), longAbsence, limitDisk(2.3))
+			l.waitUntil(10*time.Second, func(status *weirv1.ReplicaStatus, hasSpare bool) bool {
+				return isOnStandby(status, hasSpare) && status.LagBytes > standbyLoadBytes
+			})
+			l.other.Kill()
+		})
+	})
 }
 
 func TestVoterOnAFastDiskFollowsWhileItsSourcesAreSlow(t *testing.T) {
