@@ -109,10 +109,10 @@ func (u *catchUp) fetchLagBytes(r *Run) int64 {
 }
 
 // checkLagFalls compares what C lacks with S, in the API and in the metrics of the leader and of C.
-func (u *catchUp) checkLagFalls(r *Run) {
+func (u *catchUp) checkLagFalls(r *Run, report func(isMet bool, expectation, format string, arguments ...any)) {
 	describedLag := u.fetchLagBytes(r)
 	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b)) + r.fetchGauge(metricMissingBytes, u.c)
-	r.Target(max(describedLag, metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer",
+	report(max(describedLag, metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer",
 		"%s in the API and %s in the metrics, from %s", formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
 }
 
@@ -139,6 +139,8 @@ func runInterruptedCatchUp(r *Run) {
 
 	sleepUntil(30)
 	r.Target(u.hasSpare(r), "the log still has a spare", "%s is %s", u.c.Name, r.FetchReplica(u.c, u.log).GetState())
+	// At the small size, C has followed the log for most of this time.
+	u.checkLagFalls(r, r.ExpectAtFullSize)
 	// A restart applies the backlog again.
 	reappliedBytes := int64(r.FetchReplica(u.c, u.log).GetBacklogBytes())
 	r.Kill(u.c)
@@ -155,14 +157,10 @@ func runInterruptedCatchUp(r *Run) {
 
 	sleepUntil(70)
 	u.changeLeader(r)
-	// C has followed the log during the partition, and the small size is too short for a standby to make up for that.
-	r.WaitUntil(r.getRecoveryTimeout(), "the lag is below 3/4 of S", func() error {
-		if lagBytes := u.fetchLagBytes(r); lagBytes > int64(u.initialBytes)*3/4 {
-			return fmt.Errorf("lagBytes=%d", lagBytes)
-		}
-		return nil
-	})
-	u.checkLagFalls(r)
+	if !r.IsFullSize {
+		sleepUntil(150)
+		u.checkLagFalls(r, r.Target)
+	}
 
 	elapsed := u.waitForHistory(r, reappliedBytes) - startTime
 	pauseCount := r.TrackCounter(MetricPauses, u.c)

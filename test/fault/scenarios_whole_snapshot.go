@@ -54,7 +54,7 @@ func runInterruptedSnapshot(r *Run) {
 	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
 
 	sleepUntil(30)
-	u.checkLagFalls(r)
+	u.checkLagFalls(r, r.Target)
 	r.Kill(u.c)
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
 
