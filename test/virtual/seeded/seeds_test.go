@@ -64,6 +64,7 @@ var actions = []action{
 	{"revoke-token", 3, (*scenario).revokeToken},
 	{"lasting-fault", 4, (*scenario).injectLastingFault},
 	{"lend-replica", 3, (*scenario).lendReplica},
+	{"interrupt-standby", 1, (*scenario).interruptStandby},
 	{"check-progress", 4, (*scenario).checkProgress},
 	{"fill-disks", 2, (*scenario).fillDisks},
 	{"fail-disk-operations", 2, (*scenario).failDiskOperations},
