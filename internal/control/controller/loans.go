@@ -84,7 +84,31 @@ func (p *replicaPlanner) planLoan(log *logHistory) bool {
 // the history may have a single reachable copy, and H1 would refuse another loan.
 func (p *replicaPlanner) canDeferHistory(log *logHistory, absent []ids.ReplicaID) bool {
 	isIntact := log.damagedNode == 0 && len(log.rollbackNodes) == 0
-	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, p.isOverdue)
+	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, p.isOverdue) && !p.isLoanBlocked(log, absent)
+}
+
+// isLoanBlocked reports whether a replica on loan has waited for lendAfter for a home voter that lacks history. The log needs
+// that voter, which may then have no bandwidth left for its fetch.
+func (p *replicaPlanner) isLoanBlocked(log *logHistory, absent []ids.ReplicaID) bool {
+	isWaiting := func(voter ids.ReplicaID) bool {
+		return log.IsOnLoan(voter) && slices.Contains(log.report.Learners, uint64(voter))
+	}
+	isFetching := func(voter ids.ReplicaID) bool { return log.isCurrent(voter) && !log.hasHistory(voter) }
+	isLongAbsent := func(voter ids.ReplicaID) bool { return p.getAbsence(p.getNode(voter.Node())) >= 2*p.lendAfter }
+	return slices.ContainsFunc(log.Voters, isWaiting) && slices.ContainsFunc(log.ListHomeVoters(), isFetching) &&
+		slices.ContainsFunc(absent, isLongAbsent)
+}
+
+// canVoteWithoutHistory reports whether H1 would admit one more loan beside the replicas on target. Otherwise it would only
+// share the sources with the loan whose history it waits for.
+func (l *logHistory) canVoteWithoutHistory(target []ids.NodeID) bool {
+	lackingCount := 1
+	for _, voter := range l.Voters {
+		if l.IsOnLoan(voter) && !l.hasHistory(voter) && slices.Contains(target, voter.Node()) {
+			lackingCount++
+		}
+	}
+	return lackingCount == 1 || 2*lackingCount < l.ReplicaCount
 }
 
 // isLoanPermanent reports whether the return of the absent voters would no longer save a copy.
@@ -116,7 +140,7 @@ func (p *replicaPlanner) chooseLoanTarget(log *logHistory, absent []ids.ReplicaI
 			add(holder)
 		}
 	}
-	for len(target) < len(home) && (isRepair || !p.isMassLoss) {
+	for len(target) < len(home) && (isRepair || (!p.isMassLoss && log.canVoteWithoutHistory(target))) {
 		node := p.chooseLoanNode(log, target, isRepair)
 		if node == 0 {
 			break

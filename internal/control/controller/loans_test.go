@@ -115,9 +115,22 @@ func TestSecondLossStartsTheFetchAndThenAnotherLoan(t *testing.T) {
 	m.run(loanTime)
 	require.False(t, m.state.Log(log.ID).DefersHistory)
 	require.Contains(t, m.logs[log.ID].voters, log.Voters[1])
+	require.Contains(t, m.state.Log(log.ID).Voters, log.Voters[1], "a second loan would share the one source")
 	m.run(100 * time.Second)
 	require.Zero(t, m.countLogsWithoutSpare())
 	require.Equal(t, log.Voters, m.state.Log(log.ID).HomeVoters)
+}
+
+func TestLoanFetchesTheHistoryThatAHomeVoterCannotGain(t *testing.T) {
+	m := newLoanModel(t, 9, 3)
+	m.controller = New(DefaultLendAfter, time.Hour)
+	log := m.state.Logs()[0]
+	m.logs[log.ID].missingRounds[log.Voters[1]] = 1e6
+	m.down[log.Voters[0].Node()] = true
+	m.run(loanTime)
+	require.True(t, m.state.Log(log.ID).DefersHistory)
+	m.run(DefaultLendAfter + 100*time.Second)
+	require.Zero(t, m.countLogsWithoutSpare())
 }
 
 func TestLostReplicaOnLoanIsReplaced(t *testing.T) {

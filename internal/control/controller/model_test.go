@@ -181,6 +181,11 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 			report.CurrentVoters = append(report.CurrentVoters, uint64(voter))
 		}
 	}
+	for _, voter := range entry.Voters {
+		if entry.IsOnLoan(voter) && !slices.Contains(log.voters, voter) {
+			report.Learners = append(report.Learners, uint64(voter))
+		}
+	}
 	if !m.unreachable[log.leader] {
 		reports[log.leader].Logs = append(reports[log.leader].Logs, report)
 	}
