@@ -83,7 +83,15 @@ Two things cost more than before:
 
 - A replica that votes writes each new record twice, so its history converges at R − 2W on a disk of rate R, where a whole snapshot had R − W. With R = 2.5 W and small batches it gained
   only 0.15 W. `--throttle-writers` acts only while a transfer lasts, so with it a voter takes no tail. [A standby](standby.md) has since restored R − W.
-- After a second loss both replicas on loan fetch from the one survivor, although either would do for H1. Fetching one at a time should halve the wait for the second spare. It was not tried.
+- After a second loss both replicas on loan fetched from the one survivor, although either would do for H1. That is fixed below.
+
+## One fetch at a time
+
+A second loan cannot vote before the first has the history, so the controller now starts it only then. After `--repair-after` it starts at once, in case the first is stuck.
+With 147 MB and disks of 10 MB/s, the log had a spare 20.8 s after the second kill instead of 36.5 s, and three copies after 38.0 s instead of 36.8 s, in one run each. If the receivers' disks are the limit, the third copy comes up to twice as late.
+
+A home voter that lacks history blocks a loan in the same way. The log then needs that voter, so its disk may have nothing left for the fetch. A loan that is still a learner at twice `--lend-after`
+therefore fetches the history itself. Doing so at once would take bandwidth from a voter that lacks only a little.
 
 ## A full follower
 

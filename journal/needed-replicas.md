@@ -144,6 +144,10 @@ A write is now at most 200 ms of the disk.
 several seconds of that disk. Most pauses come only with the loss, because the new leaders have compacted what the old ones kept. The busiest logs wait longest, as the others' appends share the disk with their catch-up. A fix
 would have to bound both debts to about 2 s of the disk, by pausing and flushing replicas early, or to lend sooner.
 
+A later attempt, not kept, combined three changes: a needed follower that lags by over 60 ms of its disk takes a tail, urgent tails skip from 32 KiB on, and apply defers at most a second of the disk while the WAL's queue is long.
+The waits at seconds 3, 7 and 10 were 9.9, 10.2 to 11.7, and 10.9 s. Even with its whole share, apply kept 4.4 MB in the buffers of 100 logs and had 2 MB unapplied, and all urgent installs shared the disk, so most ended together.
+Lending sooner was not built: the wait is already 10 s for a loss at second 3.
+
 ## A slow link that a quorum needs
 
 With one follower dead, 400 KiB over a link of 50 KiB/s never committed. The leader's probes waited behind the entry, so after 1 s it took the follower for unresponsive and stepped down, and its successor sent the entry again.

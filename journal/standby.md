@@ -57,3 +57,22 @@ On the second disk the replica then pauses every few seconds, and completes its 
 In `s2-second-fault` the leader is killed during the standby. Two runs missed 0 of 700,000 appends each, and the longest wait was 169 and 208 ms.
 
 Not built: staying on standby while only the standby itself cannot reach the other follower. By the arithmetic it would save an eighth of the time in `s2`, but every real failure of that follower would be noticed 300 ms later.
+
+## Independent test
+
+Three real nodes on five shared cores took 5 MB/s of keyed appends on 1 to 200 logs, with reads, lookups and repeated keys. One follower returned 128 or 256 MB behind, mostly on a disk of 2.8 W.
+About 40 runs each added a fault during its standby, most of them on the leader and on the other follower in turn. They were kills, freezes, isolation, cut and limited links, full, hung and slow disks, stopped apply, an erased
+directory, a power loss on all nodes, a move and a loan. Two began with v0.3.0, and took no tail before the upgrade had ended. In two, a leader had only a tail for about 30 s, and answered old keys and reads.
+
+No acknowledged append was lost, moved or repeated, and `weir verify` passed each time. The checker found 40 of 40 falsified offsets. The seeded action `interrupt-standby` now draws such faults, and reaches a standby in about half of its calls.
+
+| Find; one run each | Cause | Result |
+|---|---|---|
+| With the other follower's link at W/2, 5,279 of 12,508 appends got `busy`, until the standby had ended by itself | The standby knew a list of faults, and this one gets no verdict | Fixed. The leader calls it needed once an append has waited 250 ms, whatever the cause. It then follows for at least 10 s. Two runs missed none in the same 10 s. One, with a backlog limit of 16 MiB, later missed 2,024 while the link stayed limited |
+| With 12 logs, a kill missed 131 and 526 appends | The leader pauses a follower only behind a checkpoint, up to 10 s later. Until then it had to write all that it had missed, before any new entry | Mostly fixed. A standby that ends early asks for a tail by itself, and takes no entries for up to 2 s. Four later runs missed none. Two missed 139 and 346 in the first 3 s, for no known reason |
+| After the loss of the leader, its loan stayed a learner | H1 waited for the former standby, which the log now needed and which gained 1 MB/s. The loan deferred its own fetch for `--repair-after` | Fixed; see [loans.md](loans.md#one-fetch-at-a-time) |
+| On a disk of 1.6 W, 3,527 of 12,512 appends missed after a kill, from its fourth second on | A standby counts as a spare from R > W on, and following needs 2 W | Open. A follower on that disk counts too |
+| After a power loss on all nodes, with one staying down, 8,090 and 9,824 of 12,800 missed | Probably the replay of up to 39 MB of backlog on the slow disk, which also won elections | Open |
+| With 12 logs, the two busiest were on standby for over 65 s, where S/(R − W) is 15 s | The ten others had resumed, and the padding of their small group commits took much of the disk. The transfers got 4 to 5 MB/s. 100 logs on a disk of 3.5 W took 35 s | Open. They stayed spares, and gained |
+
+At its small size `s2` cannot check the lag after 30% of the ideal time, as v0.3.0 did: it is then within 2% of S in most runs. The full size checks that again, and the small one checks at 150%.
