@@ -65,6 +65,17 @@ type Request struct {
 	SizeBytes int
 }
 
+// getProducerInLog returns r.Producer with an ID that differs between logs. A Kafka producer has one ID, and unrelated
+// sequences in each of its partitions.
+func (r *Request) getProducerInLog() sequencer.Producer {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	producer := r.Producer
+	if producer.ID != 0 {
+		producer.ID ^= uint64(r.Log) * oddMultiplier
+	}
+	return producer
+}
+
 // Reservation is what an admitted append holds until Controller.Release. The zero value holds nothing.
 type Reservation struct {
 	sizeBytes           int32
@@ -147,21 +158,22 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	if request.Log == ids.CatalogLog {
 		return Reservation{}, true
 	}
+	producer := request.getProducerInLog()
 	if request.Origin.ExceedsRateLimit {
-		c.refused.Add(now, &request.Producer, struct{}{})
+		c.refused.Add(now, &producer, struct{}{})
 		return Reservation{}, false
 	}
 	reservation.bucket = uint16(request.Log % logBucketCount)
 	reservation.tokenBucket = findTokenBucket(request.Origin.Token)
 	reservation.sizeBytes = int32(min(request.SizeBytes, steadyBurstBytes) + appendOverheadBytes)
 	reservation.rank = c.demand.recordOffer(now, reservation.bucket, reservation.sizeBytes)
-	if _, followsRefusal := c.refused.Find(now, &request.Producer); followsRefusal {
+	if _, followsRefusal := c.refused.Find(now, &producer); followsRefusal {
 		return Reservation{}, false
 	}
 	switch {
 	case request.Origin.QueueDelay >= MaxQueueDelay:
 		c.lateTime = now
-		c.refuseRequest(now, request)
+		c.refuseRequest(now, &producer)
 		return Reservation{}, false
 	case int64(c.logBytes[reservation.bucket]) < logThreshold.ComputeLimit(c.limitBytes-c.heldBytes):
 		if c.state == Probing && now >= c.probe.sampleTime {
@@ -170,10 +182,10 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 		}
 	case c.isQuiet(reservation), c.isWithinTokenShare(reservation):
 	default:
-		c.refuseRequest(now, request)
+		c.refuseRequest(now, &producer)
 		return Reservation{}, false
 	}
-	c.refused.Remove(&request.Producer)
+	c.refused.Remove(&producer)
 	c.rankBytes[reservation.rank] += int64(reservation.sizeBytes)
 	c.addHeldBytes(now, int64(reservation.sizeBytes))
 	c.tokens.addBytes(reservation.tokenBucket, int64(reservation.sizeBytes))
@@ -192,9 +204,9 @@ func (c *Controller) addHeldBytes(now time.Duration, deltaBytes int64) {
 	c.heldBytes += deltaBytes
 }
 
-func (c *Controller) refuseRequest(now time.Duration, request *Request) {
+func (c *Controller) refuseRequest(now time.Duration, producer *sequencer.Producer) {
 	c.steadyTime = now + stateTimeout + backoffDelayCount*min(c.estimator.delay, maxAllowedDelay)
-	c.refused.Add(now, &request.Producer, struct{}{})
+	c.refused.Add(now, producer, struct{}{})
 }
 
 // isQuiet reports whether reservation and those of the same or a lower rank hold at most half of the admitted bytes, or

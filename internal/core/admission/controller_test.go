@@ -233,6 +233,8 @@ func TestSuccessorsOfARefusedAppendAreRefused(t *testing.T) {
 	require.True(t, admitAppend(ids.CatalogLog, 1, 6))
 	controller.Release(0, Completion{Reservation: reservation})
 	require.False(t, admitAppend(firstBusyLog, 1, 6), "it would commit as a sequence gap")
+	require.True(t, admitAppend(firstBusyLog+1, 1, 6), "the producer has other sequences in another log")
+	require.False(t, admitAppend(firstBusyLog, 1, 6), "an append to another log does not fill the gap")
 	require.True(t, admitAppend(firstBusyLog, 2, 0))
 	require.True(t, admitAppend(firstBusyLog, 1, 5))
 	require.True(t, admitAppend(firstBusyLog, 1, 6))
