@@ -193,13 +193,6 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	return reservation, true
 }
 
-// MayFitLater reports whether Admit has refused request only for the limit, which the next commit can change.
-func (c *Controller) MayFitLater(now time.Duration, request *Request) bool {
-	producer := request.getProducerInLog()
-	_, followsRefusal := c.refused.Find(now, &producer)
-	return !followsRefusal && !request.Origin.ExceedsRateLimit && request.Origin.QueueDelay < MaxQueueDelay
-}
-
 func (c *Controller) addHeldBytes(now time.Duration, deltaBytes int64) {
 	// The times of concurrent callers can be slightly out of order.
 	if now > c.heldTime {

@@ -15,8 +15,6 @@ type Shared struct {
 type Decision struct {
 	Reservation Reservation
 	IsAdmitted  bool
-	// MayFitLater is Controller.MayFitLater after a refusal, and otherwise false.
-	MayFitLater bool
 }
 
 // NewShared is NewController for a Shared.
@@ -28,10 +26,7 @@ func (s *Shared) Admit(now time.Duration, decisions []Decision, requests ...Requ
 	defer s.mutex.Unlock()
 	for index := range requests {
 		reservation, isAdmitted := s.controller.Admit(now, &requests[index])
-		decisions = append(decisions, Decision{
-			Reservation: reservation, IsAdmitted: isAdmitted,
-			MayFitLater: !isAdmitted && s.controller.MayFitLater(now, &requests[index]),
-		})
+		decisions = append(decisions, Decision{Reservation: reservation, IsAdmitted: isAdmitted})
 	}
 	return decisions
 }

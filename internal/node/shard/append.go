@@ -48,9 +48,6 @@ type Append struct {
 	MinKeyWindow time.Duration
 	// IsOpenLoop is that of weirv1.StreamAppend.
 	IsOpenLoop bool
-	// CanWait lets SubmitAppends set IsDeferred in place of a refusal that Decision.MayFitLater. Such an append gets no
-	// result, and the caller submits it again before any later append of its producer.
-	CanWait, IsDeferred bool
 	// RequestID is returned in the result.
 	RequestID uint64
 	Origin    admission.Origin
@@ -82,7 +79,7 @@ type submission struct {
 	startTime time.Duration
 }
 
-// SubmitAppends proposes appends, those of one log in order, and sets their IsDeferred. It never blocks and keeps no reference to them.
+// SubmitAppends proposes appends, those of one log in order. It never blocks and keeps no reference to appends.
 func (set *Set) SubmitAppends(appends []Append, sink AppendSink) {
 	owner := &submission{sink: sink, startTime: set.now()}
 	chunk := submitChunkPool.Get().(*submitChunk)
@@ -139,12 +136,9 @@ func (s *shard) submitAppends(chunk *submitChunk, owner *submission) {
 	decisions := chunk.decisions
 	var refusal error
 	for i, request := range requests {
-		request.IsDeferred = request.CanWait && decisions[i].MayFitLater
-		switch {
-		case decisions[i].IsAdmitted || request.IsDeferred:
-		case request.Origin.ExceedsRateLimit:
+		if !decisions[i].IsAdmitted && request.Origin.ExceedsRateLimit {
 			addFailure(request.RequestID, ErrRateLimit)
-		default:
+		} else if !decisions[i].IsAdmitted {
 			if refusal == nil {
 				refusal = newOverloadError(request.Origin.QueueDelay)
 			}

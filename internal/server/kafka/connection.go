@@ -65,13 +65,11 @@ type connection struct {
 	// produceBlockers counts the exchanges that must end before the reader receives a Produce request.
 	produceBlockers sync.WaitGroup
 
-	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, hasAdmissionTimedOut, droppedBatches and prefixBuffer belong to the reader.
+	// session, mayBeLibrdkafka, mayBeKafkaJSBootstrap, readGap, droppedBatches and prefixBuffer belong to the reader.
 	session               session
 	mayBeLibrdkafka       bool
 	mayBeKafkaJSBootstrap bool
 	readGap               readGap
-	// hasAdmissionTimedOut is the appendQueue.hasTimedOut of the last large Produce request.
-	hasAdmissionTimedOut bool
 	// droppedBatches are missing from the last frame.
 	droppedBatches []droppedBatch
 	prefixBuffer   [frameLengthBytes + apiKeyBytes]byte

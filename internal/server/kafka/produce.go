@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	minProduceVersion = 3
 	// producedPartitionBytes is the memory of one partition of a request, until its response is encoded.
 	producedPartitionBytes = 256
+	// maxSubmittedAppends is the number of appends that one call hands to the node.
+	maxSubmittedAppends = 256
 )
 
 // produceCall is a Produce request in progress. It is the node.AppendSink of its appends, whose request IDs are indexes
@@ -88,9 +91,7 @@ func (c *connection) startProduce(
 		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}),
 	}
 	pending.pendingCount.Store(int64(partitionCount))
-	queue := c.newAppendQueue(sender.node, pending, len(body), convertMilliseconds(request.TimeoutMillis))
-	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, queue)
-	c.releaseAppendQueue(queue)
+	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, pending)
 	c.droppedBatches = nil
 	needsResponse := request.Acks != 0
 	mayRewindSequences := request.Version <= maxKafkaJSProduceVersion
@@ -139,14 +140,36 @@ func (s *Server) countResults(completed *produceCall, timeout, latency time.Dura
 	}
 }
 
-// submitPartitions gives each partition of request an element of queue.call.partitions, and eventually a result.
+// appendQueue collects the appends of one request, so that they reach the node together.
+type appendQueue struct {
+	batches [maxSubmittedAppends]batch.Batch
+	appends [maxSubmittedAppends]node.Append
+	count   int
+	node    *node.Node
+	call    *produceCall
+}
+
+var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
+
+func (q *appendQueue) submit() {
+	if q.count > 0 {
+		q.node.SubmitAppends(q.appends[:q.count], q.call)
+		clear(q.batches[:q.count])
+		q.count = 0
+	}
+}
+
+// submitPartitions gives each partition of request an element of pending.partitions, and eventually a result.
 func (s *Server) submitPartitions(
-	ctx context.Context, sender *call, request *kmsg.ProduceRequest, dropped []droppedBatch, queue *appendQueue,
+	ctx context.Context, sender *call, request *kmsg.ProduceRequest, dropped []droppedBatch, pending *produceCall,
 ) {
 	state := s.config.Cluster.Catalog()
 	refusal := checkProduceRequest(request)
-	pending := queue.call
-	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis), TimeoutStart: pending.startTime}
+	queue := appendQueues.Get().(*appendQueue)
+	defer appendQueues.Put(queue)
+	queue.node = sender.node
+	queue.call = pending
+	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
 	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for topicIndex, topic := range request.Topics {
 		responses := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
@@ -170,13 +193,10 @@ func (s *Server) submitPartitions(
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
 			}
-			if queue.isDue {
-				queue.submitAndWait(ctx)
-			}
 			next.RequestID++
 		}
 	}
-	queue.submitAndWait(ctx)
+	queue.submit()
 }
 
 func checkProduceRequest(request *kmsg.ProduceRequest) error {
@@ -192,7 +212,7 @@ func checkProduceRequest(request *kmsg.ProduceRequest) error {
 	}
 }
 
-// queueAppend adds request with the batch in data. It submits the queue if that holds decompressed records.
+// queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
 	ctx context.Context, state *catalog.State, queue *appendQueue, request node.Append, limits *topicconfig.Limits, data []byte,
 ) error {
@@ -204,7 +224,6 @@ func (s *Server) queueAppend(
 		MaxBytes: s.config.MaxAppendBytes, KeepsProducerTimes: usesCreateTime(state, state.Log(request.Log)),
 		KeepsCompression: state.ClusterVersion() >= ids.ClusterVersion4 && !limits.StoresUncompressed, Codec: limits.Codec,
 	}
-	queue.keepOrder(ctx, request.Log)
 	var workspace *batch.Workspace
 	if options.NeedsWorkspace(data) {
 		select {
@@ -232,9 +251,8 @@ func (s *Server) queueAppend(
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++
-	queue.isDue = workspace != nil || queue.count == maxSubmittedAppends
-	if workspace != nil && (!parsed.Header().IsCompressed || options.Codec != 0) {
-		queue.submit(false) // The batch may alias workspace, which other connections need.
+	if workspace != nil || queue.count == maxSubmittedAppends {
+		queue.submit()
 	}
 	return nil
 }

@@ -58,13 +58,11 @@ type Server struct {
 	fetchDecompressions *semaphore.Weighted
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
-	// waitingBytes has a unit acquired for each byte of the Produce requests that wait for admission.
-	waitingBytes *semaphore.Weighted
-	admission    admissionQueues
-	pauses       pauseDetector
-	producerIDs  producerIDSource
-	warnings     rate.Sometimes
-	refusals     refusalLimits
+	admission     admissionQueues
+	pauses        pauseDetector
+	producerIDs   producerIDSource
+	warnings      rate.Sometimes
+	refusals      refusalLimits
 }
 
 // New returns a server that has not started.
@@ -81,7 +79,6 @@ func New(config Config) *Server {
 	}
 	s.refusals.setInterval(refusalLogInterval)
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))
-	s.waitingBytes = semaphore.NewWeighted(config.BufferBytes / waitingBytesDivisor)
 	s.fetchDecompressions = semaphore.NewWeighted(decompressorCount)
 	for range decompressorCount {
 		s.workspaces <- new(batch.Workspace)
