@@ -309,6 +309,9 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 	r.recordBallot(m)
 	if !r.hasUsableLeader() && r.hasWon() {
 		r.becomeCandidate()
+	} else if r.term == 0 && m.Flags.Has(FlagReject) && e.preVoteCount < yieldedPreVoteCount {
+		// The voters of a new log start within milliseconds of each other, and abstain until then.
+		e.deadline = min(e.deadline, r.now+r.options.CampaignInterval>>(yieldedPreVoteCount-e.preVoteCount))
 	}
 }
 

@@ -106,9 +106,12 @@ func (t *keyTable) addToIndex(position int) {
 	t.index[slot] = (t.firstSerial + uint32(position)) | occupiedBit
 }
 
-func (t *keyTable) resizeIndex() {
+func (t *keyTable) resizeIndex() { t.reserveIndex(t.getLength()) }
+
+// reserveIndex begins the migration to an index for keyCount keys.
+func (t *keyTable) reserveIndex(keyCount int) {
 	t.oldIndex, t.unmigratedCount = t.index, t.getLength()
-	t.index = make(keyIndex, max(t.getLength()*100/resizedLoadPercent, minSlotCount))
+	t.index = make(keyIndex, max(keyCount*100/resizedLoadPercent, minSlotCount))
 }
 
 // migrateKeys goes from the newest key to the oldest. A migrated key stays in oldIndex, which is dropped before

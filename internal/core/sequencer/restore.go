@@ -52,8 +52,11 @@ func (s *State) Restore(data []byte, suffix KeySuffix) error {
 func (s *State) RestoreKeys() (isComplete bool) {
 	for range min(s.pendingKeys.count, restoreStepKeys) {
 		if key := s.pendingKeys.pop(); s.IsKeyRecent(key) {
-			// This frees expired keys as fast as new ones arrive.
-			s.keys.expire(&s.logState)
+			if s.keys.expiredCount > 0 {
+				s.keys.expire(&s.logState) // This frees expired keys as fast as new ones arrive.
+			} else if s.keys.count == 0 {
+				s.keys.reserveIndex(1 + s.pendingKeys.count)
+			}
 			if !key.HasCreationTime {
 				s.keys.limitExpiry(key.TimeSeconds)
 			}

@@ -69,7 +69,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	if _, err := placeOnProbedHosts(state, names); err != nil {
 		return 0, err
 	}
-	hosts := map[ids.NodeID]bool{s.cluster.NodeID(): true}
+	hosts := map[ids.NodeID]bool{}
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
 		state, err = s.commitCreation(ctx, len(batch), func(state *catalog.State) (catalog.Delta, error) {
@@ -90,8 +90,8 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 			hosts[id] = true
 		}
 	}
-	// Any other node asks the catalog's leader for a name that it does not know yet. But it counts the partitions of a known
-	// topic in its own copy.
+	// This node has the change in memory. Any other asks the catalog's leader for a name that it does not know yet. But it
+	// counts the partitions of a known topic in its own copy.
 	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool {
 		return !probe.IsUsable(id) || (!hosts[id] && request.PartitionCount == 0)
 	})
