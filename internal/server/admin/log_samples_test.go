@@ -91,14 +91,19 @@ func TestSurveyWaitsHalfAsLongForANodeThatAllItsPeersSuspect(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		for _, test := range []struct {
 			suspectedNames map[ids.NodeID][]string
+			laterNames     []string
 			expected       time.Duration
 		}{
-			{map[ids.NodeID][]string{1: {"n3"}, 2: {"n3"}}, reportTimeout / 2},
-			{map[ids.NodeID][]string{1: {"n3"}, 2: nil}, reportTimeout},
-			{map[ids.NodeID][]string{}, reportTimeout},
+			{map[ids.NodeID][]string{1: {"n3"}, 2: {"n3"}}, nil, reportTimeout / 2},
+			{map[ids.NodeID][]string{1: {"n3"}, 2: nil}, nil, reportTimeout},
+			{map[ids.NodeID][]string{1: nil, 2: nil}, []string{"n3"}, reportTimeout / 2},
+			{map[ids.NodeID][]string{}, []string{"n3"}, reportTimeout},
 		} {
 			ctx, cancel := context.WithTimeout(t.Context(), reportTimeout)
 			startTime, tally := time.Now(), &suspicionTally{state: state, suspectedNames: test.suspectedNames}
+			tally.queryAgain = func(context.Context, ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
+				return &weirv1.GetNodeStatusResponse{Status: &weirv1.NodeStatus{SuspectedNodes: test.laterNames}}, nil
+			}
 			_, err := tally.callNode(ctx, 3, func(ctx context.Context) (*weirv1.GetNodeStatusResponse, error) {
 				<-ctx.Done()
 				return nil, ctx.Err()

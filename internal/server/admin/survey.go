@@ -83,6 +83,9 @@ func newSurvey(state *catalog.State, logsByNode map[ids.NodeID][]uint64) *survey
 func (s *Service) runSurvey(ctx context.Context, result *survey, acceptsTables bool) *survey {
 	timeout := result.computeTimeout()
 	tally := &suspicionTally{state: result.state, suspectedNames: map[ids.NodeID][]string{}}
+	tally.queryAgain = func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
+		return s.callGetNodeStatus(ctx, id, &weirv1.GetNodeStatusRequest{LogIds: []uint64{uint64(ids.CatalogLog)}})
+	}
 	responses, errs := rpc.CallNodes(ctx, slices.Collect(maps.Keys(result.logsByNode)), timeout,
 		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
 			return tally.callNode(ctx, id, func(ctx context.Context) (*weirv1.GetNodeStatusResponse, error) {
@@ -91,6 +94,9 @@ func (s *Service) runSurvey(ctx context.Context, result *survey, acceptsTables b
 		})
 	result.errs = errs
 	result.addResponses(responses)
+	for id, status := range result.nodes {
+		status.SuspectedNodes, _ = tally.findSuspectedNames(id)
+	}
 	return result
 }
 
