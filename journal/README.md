@@ -41,6 +41,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Time to restart](restart-time.md)
 - [The object store's interface and envelope](object-store.md)
 - [Continuous backup, restore and tiering](backup.md)
+- [Frames that wait for their upload](backup-lag.md)
 - [Evicting uploaded history, and reading it from objects](tiering.md)
 - [Restore in place](restore-in-place.md)
 - [Undelete](undelete.md)

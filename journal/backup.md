@@ -116,7 +116,7 @@ Capturing 32 logs concurrently gained nothing (longest round 2.9 and 3.9 s, agai
 
 A later series with 10,000 logs and payments had at most 7.0 s at 5,000 appends/s (8.0 s once with 10 logs), 13 s at 15,000 and 20 s at 30,000. Of 13 stacks of a round, 9 waited for the read of one log's frames. Reading 32 logs at a time gave
 6.9 and 13.0 s at 20,000 appends/s, against 8.4, 13.0 and 7.2 s in alternating runs, and 19.8 and 15.2 s at 25,000, against 9.7 and 9.6 s with a slightly older build. It was reverted; see the commit "Read the new frames of many logs concurrently for a tail object".
-Shorter intervals cannot help: a record waits for two rounds once they take over 5 s. Keeping the new frames in memory until their upload would need no read, and is not built. 65 MB/s of random records on three such nodes also outran the uploads.
+Shorter intervals cannot help: a record waits for two rounds once they take over 5 s. The leader now [keeps the new frames in memory](backup-lag.md). 65 MB/s of random records on three such nodes also outran the uploads.
 
 Through SeaweedFS, 36.5 MB of keyed payments took 22.4% of their size in segment objects, with [packed frames](object-store.md#measurements).
 

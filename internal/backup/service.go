@@ -71,7 +71,7 @@ func (s *Service) Run(ctx context.Context) {
 	jobs.Go(func() { s.finishClosingLogs(ctx) })
 	if s.stores.URL != "" {
 		jobs.Go(func() { s.watchStore(ctx) })
-		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.uploadTails) })
+		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.newTailUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })

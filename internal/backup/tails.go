@@ -11,9 +11,16 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
+// tailUploader is the state of one goroutine.
+type tailUploader struct {
+	*Service
+	// led has the logs of the last round, which keep their new frames in memory.
+	led map[ids.LogID]ledLog
+}
+
 // tailRound uploads what the led logs have applied since the last round, usually as one object.
 type tailRound struct {
-	*Service
+	*tailUploader
 	*frameCopier
 	target *bucket.Bucket
 	// ranges describes the content of the copier's object.
@@ -27,21 +34,35 @@ type tailRange struct {
 	mark    sequencer.UploadMark
 }
 
-func (s *Service) uploadTails(ctx context.Context, target *bucket.Bucket) error {
-	local := s.member.Node()
+// newTailUploader returns a job that runs one tailRound.
+func (s *Service) newTailUploader() func(context.Context, *bucket.Bucket) error {
+	return (&tailUploader{Service: s}).uploadTails
+}
+
+func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) error {
+	local := u.member.Node()
 	if local == nil {
 		return nil
 	}
-	defer s.requestSegments()
-	led := s.listLedLogs(local)
-	s.progress.keepOnly(led)
+	defer u.requestSegments()
+	led := u.listLedLogs(local)
+	for log := range u.led {
+		if _, isLed := led[log]; !isLed {
+			local.ReleaseFrames(log)
+		}
+	}
+	u.led = led
+	u.progress.keepOnly(led)
 	// The round adds the logs that are new to the table.
-	defer s.progress.setRetentions(led)
-	round := &tailRound{Service: s, frameCopier: s.newFrameCopier(local), target: target}
+	defer u.progress.setRetentions(led)
+	round := &tailRound{tailUploader: u, frameCopier: u.newFrameCopier(local), target: target}
 	for _, log := range slices.Sorted(maps.Keys(led)) {
-		if s.progress.getProgress(log).settledIndex == led[log].appliedIndex {
+		progress := u.progress.getProgress(log)
+		if progress.settledIndex == led[log].appliedIndex {
 			continue
 		}
+		// The log then has every frame after the capture.
+		local.KeepFrames(log, progress.uploads.GetEnd().Byte)
 		if err := round.addLog(ctx, log); err != nil {
 			return err
 		}
@@ -104,6 +125,7 @@ func (r *tailRound) putObject(ctx context.Context) error {
 	}
 	for _, uploaded := range r.ranges {
 		r.recordUpload(r.local, uploaded.capture, sequencer.Uploads{Tail: uploaded.mark})
+		r.local.KeepFrames(uploaded.capture.log, uploaded.mark.Byte)
 	}
 	r.ranges = nil
 	return nil

@@ -32,6 +32,12 @@ func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Posit
 	return chunk, err
 }
 
+// KeepFrames is engine.Engine.KeepFrames. ExportFrames returns the kept frames without a read.
+func (n *Node) KeepFrames(log ids.LogID, fromByte uint64) { n.engine.KeepFrames(log, fromByte) }
+
+// ReleaseFrames undoes KeepFrames.
+func (n *Node) ReleaseFrames(log ids.LogID) { n.engine.ReleaseFrames(log) }
+
 // FindTimestamp returns that of the first applied record of log from offset on, if the local replica can read it.
 func (n *Node) FindTimestamp(log ids.LogID, offset uint64) (timestamp int64, found bool) {
 	records, _ := n.engine.Read(log, max(offset, n.engine.GetFirstOffset(log)), math.MaxUint64, 1, 1)

@@ -34,6 +34,13 @@ func ComputeCacheBytes(memoryBytes, percent, replicaCount int64) int64 {
 	return (budget.EntryCache.ComputeBytes(memoryBytes) - replicaBytes) * max(percent, minCachePercent) / 100
 }
 
+// ComputeKeptFrameBytes returns what the frames that wait for their upload may take from the entry cache. That is a part of the
+// share of the replicas that replicaCount replicas leave.
+func ComputeKeptFrameBytes(memoryBytes, percent, replicaCount int64) int64 {
+	unusedBytes := ComputeCacheBytes(memoryBytes, percent, replicaCount) - ComputeCacheBytes(memoryBytes, percent, memoryBytes/budget.IdleReplicaBytes)
+	return min(ComputeBytes(budget.KeptFrames, memoryBytes, percent), unusedBytes)
+}
+
 // ComputeWriteBufferBytes lends the write buffer up to freeCacheBytes, which may be negative. A full entry cache means
 // that apply is behind, and its tasks are then large enough to be written as they are.
 func ComputeWriteBufferBytes(memoryBytes, percent, freeCacheBytes int64) int64 {

@@ -29,9 +29,9 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 			"full caches alone must cause no pressure")
 		require.Less(t, sumShares(budget.Transient, limitBytes, 100)+sumShares(budget.Shrinkable, limitBytes, 100)+
 			sumShares(budget.Retained, limitBytes, 100), limitBytes)
-		// The write buffer borrows only what is free.
-		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100)-budget.ExtraWriteBuffer.ComputeBytes(limitBytes),
-			budget.EntryCache.ComputeBytes(limitBytes))
+		// The write buffer and the kept frames borrow only what is free.
+		borrowedBytes := budget.ExtraWriteBuffer.ComputeBytes(limitBytes) + budget.KeptFrames.ComputeBytes(limitBytes)
+		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100)-borrowedBytes, budget.EntryCache.ComputeBytes(limitBytes))
 	}
 }
 
@@ -49,6 +49,8 @@ func TestReplicasTakeTheirMemoryFromTheEntryCache(t *testing.T) {
 	require.EqualValues(t, memoryBytes*9/32, ComputeCacheBytes(memoryBytes, 100, 0))
 	require.EqualValues(t, (memoryBytes*9/32-5000*budget.IdleReplicaBytes)/2, ComputeCacheBytes(memoryBytes, 50, 5000))
 	require.EqualValues(t, memoryBytes*3/32, ComputeCacheBytes(memoryBytes, 100, 1_000_000))
+	require.EqualValues(t, memoryBytes/32, ComputeKeptFrameBytes(memoryBytes, 100, 5000))
+	require.Zero(t, ComputeKeptFrameBytes(memoryBytes, 100, 1_000_000))
 }
 
 func TestSharesFallAtOnceAndRecoverSlowly(t *testing.T) {

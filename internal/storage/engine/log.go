@@ -58,7 +58,7 @@ type appliedLog struct {
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
 
-	// stateMutex is held while a slice is applied and written, and guards the next four fields.
+	// stateMutex is held while a slice is applied and written, and guards the next five fields.
 	stateMutex iolock.Mutex
 	state      apply.State
 	primary    *store.Store
@@ -66,6 +66,7 @@ type appliedLog struct {
 	isAhead bool
 	// lastStateHash caches the result of computeStateHash.
 	lastStateHash apply.StateSample
+	kept          keptFrames
 
 	// logTable.mutex guards the rest.
 	isOpen, isDeleted bool
@@ -134,6 +135,9 @@ func (l *appliedLog) closeStores() {
 			opened.Close()
 		}
 	}
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
+	l.kept.reset()
 }
 
 // Open registers the given replica of log id at checkpoint, which has index 0 and no state for a new replica.

@@ -12,9 +12,10 @@ import (
 
 // logTable holds the open logs, and whatever else the parts of an Engine share.
 type logTable struct {
-	options    Options
-	directory  *store.Directory
-	goroutines sync.WaitGroup
+	options     Options
+	directory   *store.Directory
+	goroutines  sync.WaitGroup
+	frameBudget frameBudget
 	// conditions lists the condition variables of all parts. Each uses mutex. It is constant after New.
 	conditions []*sync.Cond
 

@@ -98,6 +98,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 			return false, err
 		}
 		a.appliedBytes.Add(uint64(len(frames)))
+		log.kept.addChunk(store.Chunk{Start: before.End, Frames: frames, End: state.Extent.End})
 	}
 	if state.Sequencer.FirstOffset() != firstOffset {
 		state.AdvanceStart(apply.PlanTrim(log.primary, state.Sequencer.FirstOffset(), state.Extent.End))
