@@ -48,6 +48,8 @@ type Service struct {
 	failures        failureTable
 	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
+	// mustUploadCatalog requests a catalog object although the catalog has not changed.
+	mustUploadCatalog atomic.Bool
 
 	origins        originTable
 	restoringCount atomic.Int64
@@ -74,6 +76,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.newTailUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
+		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
@@ -119,6 +122,10 @@ func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
 			objects, passTime, err = collector.New(s.stores.RestoreWindow), time.Time{}, nil
 		} else if time.Since(passTime) >= collector.Interval {
 			passTime, err = time.Now(), objects.Collect(ctx, target, s.member.Catalog())
+			// A restore tells the histories of a copy by the time of the cluster's own last catalog object.
+			if errors.Is(err, collector.ErrReplaced) {
+				s.mustUploadCatalog.Store(true)
+			}
 		}
 		return err
 	}
@@ -132,6 +139,9 @@ func (s *Service) newCatalogUploader() func(context.Context, *bucket.Bucket) err
 		if !s.isCatalogLeader() {
 			uploaded = nil
 			return nil
+		}
+		if s.mustUploadCatalog.Swap(false) {
+			uploaded = nil
 		}
 		if uploaded == nil || !state.IsSameForBackup(uploaded) {
 			if err := target.PutCatalog(ctx, state); err != nil {

@@ -24,6 +24,7 @@ const (
 	jobSegments
 	jobKeys
 	jobDeletion
+	jobLease
 	jobCatalog
 	jobAudit
 	jobRepair
@@ -36,8 +37,8 @@ const (
 
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
-	"upload the end of a deleted log", "upload the catalog", "replace a lost object", "find the tail objects of damaged records",
-	"copy evicted records to an archive", "evict uploaded records", "delete old objects", "restore a replica",
+	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object",
+	"find the tail objects of damaged records", "copy evicted records to an archive", "evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.
@@ -168,8 +169,9 @@ func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset, nex
 		return former.time
 	}
 	pending := pendingRecord{offset: offset, time: time.Now(), endOffset: nextOffset, endTime: time.Now()}
+	// The age then grows with the monotonic clock, whatever steps the wall clock makes.
 	if timestamp, found := local.FindTimestamp(log, offset); found {
-		pending.time = time.Unix(0, timestamp)
+		pending.time = pending.time.Add(-max(time.Duration(local.ReadWallClock()-timestamp), 0))
 	}
 	earliestTime := former.endTime
 	if found && offset < former.endOffset {

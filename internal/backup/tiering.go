@@ -171,7 +171,8 @@ func (s *Service) describeEvictionFailure(local *node.Node) string {
 	if s.stores.URL == "" {
 		cause = errNoObjectStore.Error()
 	}
-	if cause == "" || local == nil {
+	// A cluster that has never had a store has evicted nothing, which saves the visit of each replica.
+	if cause == "" || local == nil || s.member.Catalog().ObjectStore == "" {
 		return s.failures.describeFirst(jobAudit, jobEviction)
 	}
 	isDependent := map[ids.LogID]bool{}

@@ -80,3 +80,9 @@ func parseCatalogTime(name string) (unixNanos int64, err error) {
 	_, err = fmt.Sscanf(path.Base(name), catalogFormat, new(uint64), new(uint64), &time, new(uint32))
 	return int64(time), err
 }
+
+// ParseCatalogHistory returns the catalog.Position.HistoryID of a result of ListCatalogs, and the prefix of the names of that history.
+func ParseCatalogHistory(name string) (historyID uint64, prefix string) {
+	_, _ = fmt.Sscanf(path.Base(name), "%016x", &historyID) // ListCatalogs has parsed it.
+	return ^historyID, fmt.Sprintf("%s/%016x", path.Dir(name), historyID)
+}

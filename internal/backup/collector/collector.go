@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -41,10 +42,12 @@ type pass struct {
 	// now and horizon are by the store's clock. No state before horizon needs to be restorable.
 	now, horizon time.Time
 	current      *catalog.State
-	// boundary is the last catalog from before horizon, or nil.
+	// boundary is the last catalog from before horizon, or nil. Without it, the pass deletes no record that has no other copy.
 	boundary *catalog.State
-	// isPinned is the result of findPinnedLogs.
+	// isPinned has the logs of findPinnedLogs, and of the leases.
 	isPinned map[ids.LogID]bool
+	// recoveredHistories has the results of findRecoveredHistory by log.
+	recoveredHistories sync.Map
 }
 
 // Collect makes one pass over target, which is the backup of the cluster with the catalog current.
@@ -62,13 +65,16 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	if err != nil {
 		return err
 	}
-	var errs []error
-	if index := slices.IndexFunc(catalogs, func(object bucket.Object) bool { return object.StoreTime.Before(p.horizon) }); index >= 0 {
+	index := slices.IndexFunc(catalogs, func(object bucket.Object) bool { return object.StoreTime.Before(p.horizon) })
+	if len(catalogs) > 0 {
+		err = p.checkNewestCatalog(catalogs[0])
+	}
+	if err == nil && index >= 0 {
 		p.boundary, err = target.ReadCatalog(ctx, catalogs[index])
-		if err == nil {
-			err = p.deleteCatalogs(ctx, catalogs[index+1:])
-		}
-		errs = append(errs, err, p.deleteDeletions(ctx))
+	}
+	errs := []error{err, p.applyLeases(ctx)}
+	if p.boundary != nil {
+		errs = append(errs, p.deleteCatalogs(ctx, catalogs[index+1:]), p.deleteDeletions(ctx))
 	}
 	errs = append(errs, c.collectTails(ctx, p), target.DeleteProbes(ctx, now.Add(-expiryInterval)))
 	if now.Sub(c.expiryTime).Abs() >= expiryInterval && p.boundary != nil {

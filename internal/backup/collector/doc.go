@@ -3,7 +3,8 @@
 //
 // Invariants:
 //   - An object is deleted only on the evidence of another one that the store has shown. An error or an absence never permits a
-//     deletion. So two collectors at a time are harmless, and so is one of a cluster that has been replaced.
+//     deletion. So two collectors at a time are harmless.
+//   - Records are deleted only for a catalog that every node with a lease has reached, and a history only for the present one.
 //   - Ages are by the clock of the store alone. No clock decides about a record that its log retains.
 //
 // One goroutine owns a Collector.

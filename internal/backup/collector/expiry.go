@@ -99,7 +99,12 @@ func (p *pass) deleteExpiredSegments(ctx context.Context) error {
 	group.SetLimit(bucket.Concurrency)
 	for _, log := range p.boundary.Logs() {
 		if mayExpire(log) && !p.isPinned[log.ID] {
-			group.Go(func() error { return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx)) })
+			group.Go(func() error {
+				if isReading, err := p.isReadingFormerHistory(ctx, log.ID); isReading {
+					return err
+				}
+				return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx))
+			})
 		}
 	}
 	return group.Wait()
@@ -119,7 +124,7 @@ func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, er
 	return func(segment bucket.Range) (bool, error) {
 		if base.CheckpointIndex != 0 && segment.History == base.History {
 			return segment.End.Offset <= firstOffset, nil
-		} else if base.CheckpointIndex != 0 && p.supersedes(base, segment) {
+		} else if base.CheckpointIndex != 0 && p.supersedes(ctx, base, segment) {
 			return true, nil
 		}
 		base = bucket.Range{}

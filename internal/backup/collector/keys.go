@@ -38,6 +38,9 @@ func (p *pass) deleteExpiredKeys(ctx context.Context) error {
 
 // deleteKeysOfLog deletes the expired ones of objects, which are of one log.
 func (p *pass) deleteKeysOfLog(ctx context.Context, objects []bucket.KeyObject) error {
+	if isReading, err := p.isReadingFormerHistory(ctx, objects[0].Log); isReading {
+		return err
+	}
 	floors, err := p.findKeyFloors(ctx, objects)
 	for index := 0; index < len(objects) && err == nil; index++ {
 		if object := objects[index]; object.Offsets.End <= floors[object.History] {
@@ -64,7 +67,7 @@ func (p *pass) findKeyFloors(ctx context.Context, objects []bucket.KeyObject) (m
 		if _, found := floors[history]; found {
 			return true
 		}
-		if isNewest && base.CheckpointIndex != 0 && p.supersedes(base, segment) {
+		if isNewest && base.CheckpointIndex != 0 && p.supersedes(ctx, base, segment) {
 			floors[history] = math.MaxUint64
 		} else if segment.CheckpointIndex != 0 && segment.StoreTime.Before(p.horizon) {
 			state, err := p.readState(ctx, segment)

@@ -76,15 +76,15 @@ func (t *tailPass) keepUnlessCovered(ctx context.Context, r bucket.Range) (isKep
 	}
 	segment, wasListed := t.previous.segments[getStreamID(r)]
 	// A deleted log gets no further segment object, so one listing suffices.
-	if !t.coversRange(segment, r) && (!wasListed || !t.current.IsLogDeleted(r.Log)) {
+	if !t.coversRange(ctx, segment, r) && (!wasListed || !t.current.IsLogDeleted(r.Log)) {
 		segment, err = t.findSegment(ctx, r)
 	}
+	isKept = err != nil || !t.coversRange(ctx, segment, r)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err == nil && segment.CheckpointIndex >= t.next.segments[getStreamID(r)].CheckpointIndex {
 		t.next.segments[getStreamID(r)] = segment
 	}
-	isKept = err != nil || !t.coversRange(segment, r)
 	if isKept {
 		t.next.blockers[r.Object] = r
 	}
@@ -110,7 +110,7 @@ func (t *tailPass) findSegment(ctx context.Context, r bucket.Range) (bucket.Rang
 	t.mutex.Unlock()
 	if isFirst {
 		result.err = t.bucket.VisitSegments(ctx, r.Log, func(segment bucket.Range) bool {
-			isFound := segment.CheckpointIndex != 0 && (segment.History == r.History || t.supersedes(segment, r))
+			isFound := segment.CheckpointIndex != 0 && (segment.History == r.History || t.supersedes(ctx, segment, r))
 			if isFound {
 				result.segment = segment
 			}
@@ -122,16 +122,8 @@ func (t *tailPass) findSegment(ctx context.Context, r bucket.Range) (bucket.Rang
 	return result.segment, result.err
 }
 
-// supersedes reports whether a forced recovery has ended the history of r before the horizon. segment has a checkpoint, so
-// its history has its own copy of the retained records. A range that was captured later may be the present history, because a
-// restored directory can continue in a lower generation.
-func (p *pass) supersedes(segment, r bucket.Range) bool {
-	return segment.History.Generation > r.History.Generation && segment.CaptureTime > r.CaptureTime && segment.StoreTime.Before(p.horizon) &&
-		!p.isPinned[r.Log]
-}
-
 // coversRange relies on the segment objects of a history having no gap before each of them.
-func (p *pass) coversRange(segment, r bucket.Range) bool {
+func (p *pass) coversRange(ctx context.Context, segment, r bucket.Range) bool {
 	isAhead := segment.History == r.History && segment.End.Byte >= r.End.Byte && segment.CheckpointIndex >= r.CheckpointIndex
-	return segment.CheckpointIndex != 0 && (isAhead || p.supersedes(segment, r))
+	return segment.CheckpointIndex != 0 && (isAhead || p.supersedes(ctx, segment, r))
 }

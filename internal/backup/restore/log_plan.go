@@ -124,13 +124,20 @@ func (plan *LogPlan) DependsOnOrigin() bool {
 
 // removeReplacedHistories removes the streams that precede the history of log in streams, although its last forced recovery has
 // replaced them: a restored directory may lack earlier recoveries, and then continues in their generation or a lower one.
-// A recovery chooses a random MinOffset, which identifies its history. A higher generation that has uploaded since is newer than log.
+// A recovery chooses a random MinOffset, which identifies its history. A higher generation is newer than log if it has uploaded since that
+// recovery and since the catalog. Otherwise it is of another copy of the cluster.
 func (p *Plan) removeReplacedHistories(ctx context.Context, streams []*bucket.Stream, log *catalog.Log) ([]*bucket.Stream, error) {
-	if len(streams) == 1 || len(log.Recoveries) == 0 {
+	if len(streams) == 1 {
 		return streams, nil
 	}
-	recoveryTime := log.Recoveries[len(log.Recoveries)-1].Time().UnixNano()
-	isAfterRecovery := func(r bucket.Range) bool { return r.CaptureTime > recoveryTime }
+	var recoveryTime time.Time
+	if len(log.Recoveries) > 0 {
+		recoveryTime = log.Recoveries[len(log.Recoveries)-1].Time()
+	}
+	isAfterRecovery := func(r bucket.Range) bool {
+		captureTime := time.Unix(0, r.CaptureTime)
+		return captureTime.After(recoveryTime) && captureTime.After(p.catalogTime)
+	}
 	for index, stream := range streams {
 		state, err := p.loadAnyCheckpoint(ctx, stream, listCheckpoints(stream))
 		if err != nil {

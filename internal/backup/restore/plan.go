@@ -47,6 +47,8 @@ type Plan struct {
 	OtherDeletedLogs []ids.LogID
 
 	request Request
+	// catalogTime is that of the catalog object of the requested time, or zero.
+	catalogTime time.Time
 	// sources has the origins of Logs.
 	sources *Sources
 	// laterLogs were created around the requested time, and count only if they have records before it.
@@ -189,6 +191,8 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 	})
 	if current < 0 {
 		current = len(objects)
+	} else {
+		p.catalogTime = objects[current].Time
 	}
 	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
 	isListed := map[ids.LogID]bool{}

@@ -84,6 +84,9 @@ func (set *Set) MeasureQueueDelay() time.Duration { return set.loop.progress.get
 // MeasureStall returns the time since the running iteration last advanced, or 0 between iterations.
 func (set *Set) MeasureStall() time.Duration { return set.loop.progress.getStall(set.now()) }
 
+// ReadWallClock returns the time with which the replicas stamp records, in Unix nanoseconds.
+func (set *Set) ReadWallClock() int64 { return time.Now().UnixNano() + set.clockOffset.Load() }
+
 // SetClockOffset shifts the wall clock of the replicas, for fault injection.
 func (set *Set) SetClockOffset(offset time.Duration) { set.clockOffset.Store(int64(offset)) }
 

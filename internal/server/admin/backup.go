@@ -100,6 +100,9 @@ func (b *statusBuilder) addBackup() {
 		} else if backup.GetError() != "" {
 			b.addProblem(severityInfo, "backup", name, logList{}, "%s: %s", name, backup.Error)
 		}
+		if backup.GetCollectionError() != "" {
+			b.addProblem(severityInfo, "backup", name, logList{}, "%s: %s", name, backup.CollectionError)
+		}
 		if backup.GetEvictionError() != "" {
 			b.addProblem(severityWarning, "uploaded-history", name, logList{}, "%s %s", name, backup.EvictionError)
 		}

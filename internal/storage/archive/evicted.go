@@ -22,7 +22,7 @@ type EvictedRecords struct {
 
 // explainPendingCopy returns Manifest.Err for a manifest with Evicted.
 func (m *Manifest) explainPendingCopy() error {
-	return fmt.Errorf("offsets %d to %d are still only in the object store, until its restore window ends; see 'weir backup status'",
+	return fmt.Errorf("offsets %d to %d are still only in the object store; see 'weir backup status'",
 		m.SharedOffset, m.Evicted.End.Offset-1)
 }
 

@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+var catalogPattern = regexp.MustCompile(`backups/\w+/catalogs/\w+`)
+
+func rejectSegmentWrites(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+	if strings.Contains(request.URL.Path, "/segments/") {
+		rejectWrites(writer, request, upstream)
+	} else {
+		storetest.Forward(writer, request, upstream)
+	}
+}
+
+// startCopy recovers a copy of the directories of c on another network, with the same object store. Both have evicted the log.
+func startCopy(t *testing.T, c *virtual.Cluster) (copied *virtual.Cluster, expected []client.StoredRecord) {
+	c.CreateLogs(3, "log")
+	appendHistory(t, c, "log", 2)
+	copies := copyDisks(t, c)
+	appendHistory(t, c, "log", 2)
+	expected = readRecords(t, c, "log")
+	waitForEviction(t, c, "log", expected[150].Offset)
+	copied = c.StartSuccessor()
+	rollBack(t, copied, copies, "log")
+	copied.Client = copied.NewClient("later")
+	appendHistory(t, copied, "log", 1)
+	return copied, expected
+}
+
+func TestStoppedCopyCausesNoDeletionInItsOriginal(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		copied, expected := startCopy(t, c)
+		copied.Destroy()
+		collectAfter(c, 2*config.DefaultRestoreWindow)
+		require.Equal(t, expected, readRecords(t, c, "log"))
+
+		var directory string
+		for _, node := range getStatus(t, c).Nodes {
+			if match := catalogPattern.FindString(node.CollectionError); match != "" {
+				directory = match
+			}
+		}
+		require.NotEmpty(t, directory, "the status names the catalog objects of the copy")
+		deleteObjects(c, directory)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
+		require.NotContains(t, getStatus(t, c).String(), "cannot delete")
+		require.Equal(t, expected, readRecords(t, c, "log"))
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "restored"})
+		require.Equal(t, readValues(t, c, "log"), readValues(t, c, "restored"))
+	})
+}
+
+func TestRunningCopyDeletesNothingWhileItsOriginalRuns(t *testing.T) {
+	for _, deletesLog := range []bool{false, true} {
+		t.Run(map[bool]string{false: "replaced history", true: "deleted log"}[deletesLog], func(t *testing.T) {
+			runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+				copied, expected := startCopy(t, c)
+				oldestKey := listSegmentObjects(t, c, "log")[:1]
+				if deletesLog {
+					_, err := copied.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "log"})
+					require.NoError(t, err)
+					time.Sleep(maxLoss)
+				}
+				// The original is idle, and its last use of the store is almost a window old at each pass of the copy.
+				collectAfter(c, config.DefaultRestoreWindow/2)
+				collectAfter(copied, config.DefaultRestoreWindow-time.Hour)
+				collectAfter(c, 0)
+				require.Equal(t, expected, readRecords(t, c, "log"))
+
+				c.Destroy()
+				collectAfter(copied, 2*config.DefaultRestoreWindow)
+				require.Empty(t, selectObjects(c, oldestKey[0]), "the copy has replaced its original")
+			})
+		})
+	}
+}
+
+// The discarded history has a higher generation, and a checkpoint from before the window.
+func TestRollbackKeepsTheObjectsThatItHasYetToCopy(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 3)
+		expected := readRecords(t, c, "log")
+		waitForEviction(t, c, "log", expected[100].Offset)
+		oldest := copyDisks(t, c)
+		for range 2 {
+			rollBack(t, c, copyDisks(t, c), "log")
+		}
+		c.ObjectStore.SetFault(rejectSegmentWrites)
+		rollBack(t, c, oldest, "log")
+		collectAfter(c, 2*config.DefaultRestoreWindow)
+		collectAfter(c, 0) // The restart empties the caches.
+		c.ObjectStore.SetFault(storetest.Forward)
+		c.Client = c.NewClient("later")
+		require.Equal(t, expected, readRecords(t, c, "log"))
+	})
+}
