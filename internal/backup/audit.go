@@ -173,10 +173,7 @@ func (a *auditor) auditLocalRecords(ctx context.Context, local *node.Node, targe
 func (a *auditor) secureSegment(
 	ctx context.Context, local *node.Node, locations []objectsource.Location, log ids.LogID, streamByte, endByte uint64,
 ) (uint64, error) {
-	extent, err := local.FindRetainedSegment(log, streamByte)
-	if extent.End.Byte > endByte {
-		extent.End = store.Position{Byte: endByte}
-	}
+	extent, err := findRetainedExtent(local, log, locations[0].FirstOffset, streamByte, endByte)
 	if err == nil {
 		err = a.secureRange(ctx, local, locations, extent)
 	}

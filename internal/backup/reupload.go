@@ -11,10 +11,24 @@ import (
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
+
+// errUnreadableFrames means that the replica cannot replace an object, because its own frames are damaged.
+var errUnreadableFrames = errors.New("the local frames are unreadable too")
+
+// findRetainedExtent returns the frames from firstOffset on, and before endByte, of the local segment of log that has streamByte. If
+// there are none, the result is empty at the end of that segment.
+func findRetainedExtent(local *node.Node, log ids.LogID, firstOffset, streamByte, endByte uint64) (store.Extent, error) {
+	extent, err := local.FindRetainedSegment(log, firstOffset, streamByte)
+	if extent.End.Byte > endByte {
+		extent.End = store.Position{Byte: endByte}
+	}
+	return extent, err
+}
 
 // secureRange returns nil once the node has read the local frames of extent from the objects of locations. It uploads those again
 // whose objects are lost or damaged.
@@ -48,8 +62,13 @@ func (s *Service) uploadAgain(
 		if err == nil && (chunk.Start != from || chunk.End == from) {
 			err = fmt.Errorf("%w: the replica has no frame at offset %d", store.ErrNotLocal, from.Offset)
 		}
-		if err != nil {
+		if errors.Is(err, store.ErrCorrupt) {
+			err = fmt.Errorf("%w: %w", errUnreadableFrames, err)
+		}
+		if err != nil && from.Byte == startByte {
 			return err
+		} else if err != nil {
+			break // The next call fails, after the upload of the frames before the damage.
 		}
 		chunk.End, _ = chunk.VisitFrames(func(frame store.FrameInfo) bool { return frame.Start.Byte < endByte })
 		chunk.Frames = chunk.Frames[:chunk.End.Byte-from.Byte]

@@ -83,6 +83,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
 		if s.tiering.policy.IsEnabled {
 			jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
+			jobs.Go(func() { s.repeatJob(ctx, jobRetirement, pollInterval, s.checkRetiringReplicas) })
 		}
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })

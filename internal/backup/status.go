@@ -29,6 +29,7 @@ const (
 	jobAudit
 	jobRepair
 	jobArchives
+	jobRetirement
 	jobEviction
 	jobCollection
 	jobRestore
@@ -38,7 +39,8 @@ const (
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
 	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object",
-	"find the tail objects of damaged records", "copy evicted records to an archive", "evict uploaded records", "delete old objects", "restore a replica",
+	"find the tail objects of damaged records", "copy evicted records to an archive", "check the objects of a replica that moves away",
+	"evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.

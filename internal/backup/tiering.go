@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -40,11 +41,14 @@ type Tiering struct {
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
 	damagedLogs   damagedLogTable
+	retiring      retiringTable
+	// skippedBytes has the stream byte that an interrupted SecureSkippedFrames has reached, by log.
+	skippedBytes sync.Map
 }
 
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
-	t := &Tiering{policy: policy}
+	t := &Tiering{policy: policy, retiring: retiringTable{checkedBytes: map[ids.LogID]uint64{}}}
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t
 }

@@ -30,6 +30,26 @@ type ObjectSource interface {
 	FindUploadedPrefix(ctx context.Context, log ids.LogID, end store.Position) (sequencer.UploadedPrefix, error)
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
+	// SecureSkippedFrames returns nil once the objects have been shown to have the retained frames that snapshot would remove from the
+	// replica of log (H4).
+	SecureSkippedFrames(ctx context.Context, log ids.LogID, snapshot checkpoint.Checkpoint) error
+	// ListUncheckedLogs returns the logs whose retiring replica on this node has yet to check its frames in the objects (H4). It does not block.
+	ListUncheckedLogs() []ids.LogID
+}
+
+// ListUncheckedLogs is that of ObjectSource.
+func (n *Node) ListUncheckedLogs() []ids.LogID {
+	if n.config.Objects == nil {
+		return nil
+	}
+	return n.config.Objects.ListUncheckedLogs()
+}
+
+func (n *Node) secureSkippedFrames(ctx context.Context, log ids.LogID, snapshot checkpoint.Checkpoint) error {
+	if n.config.Objects == nil {
+		return nil
+	}
+	return n.config.Objects.SecureSkippedFrames(ctx, log, snapshot)
 }
 
 // GetLocalHistory is that of engine.Engine.
@@ -43,8 +63,8 @@ func (n *Node) PlanEviction(log ids.LogID, uploadedByte, sizeBytes uint64) (exte
 }
 
 // FindRetainedSegment is that of engine.Engine.
-func (n *Node) FindRetainedSegment(log ids.LogID, streamByte uint64) (store.Extent, error) {
-	return n.engine.FindRetainedSegment(log, streamByte)
+func (n *Node) FindRetainedSegment(log ids.LogID, firstOffset, streamByte uint64) (store.Extent, error) {
+	return n.engine.FindRetainedSegment(log, firstOffset, streamByte)
 }
 
 // Evict is that of engine.Engine.

@@ -167,6 +167,13 @@ func (b *Bucket) putObject(ctx context.Context, name string, content []byte) err
 	return err
 }
 
+// ForgetObject makes the next read of the object called name get its envelope from the store.
+func (b *Bucket) ForgetObject(name string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.objects, name)
+}
+
 func (b *Bucket) openObject(ctx context.Context, name string) (object *envelope.Object, err error) {
 	b.mutex.Lock()
 	object = b.objects[name]

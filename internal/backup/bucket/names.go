@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -85,4 +87,9 @@ func parseCatalogTime(name string) (unixNanos int64, err error) {
 func ParseCatalogHistory(name string) (historyID uint64, prefix string) {
 	_, _ = fmt.Sscanf(path.Base(name), "%016x", &historyID) // ListCatalogs has parsed it.
 	return ^historyID, fmt.Sprintf("%s/%016x", path.Dir(name), historyID)
+}
+
+// HasPositionOf reports whether two results of ListCatalogs have the same state.
+func (o Object) HasPositionOf(other Object) bool {
+	return slices.Equal(strings.Split(path.Base(o.Name), "_")[:2], strings.Split(path.Base(other.Name), "_")[:2])
 }

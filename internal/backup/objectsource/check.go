@@ -22,7 +22,7 @@ func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent s
 			return reached, err
 		}
 		err = s.useLocations(locations, func(objects stream) error {
-			chunk, err := objects.readObject(ctx, reached, extent.End.Byte)
+			chunk, err := objects.checkObject(ctx, reached, extent.End.Byte)
 			if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End && extent.End.Hash != 0 {
 				err = fmt.Errorf("%w: the objects of log_id=%d end at %+v, expected %+v", store.ErrDiverged, objects.Log, chunk.End, extent.End)
 			} else if err == nil {
@@ -36,6 +36,27 @@ func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent s
 		}
 	}
 	return reached, nil
+}
+
+// checkObject is readObject, but also gets all else that a later read of those frames needs: the object's envelope and index, and the
+// rest of their blocks.
+func (s stream) checkObject(ctx context.Context, from store.Position, endByte uint64) (chunk store.Chunk, err error) {
+	err = s.useCopy(ctx, atByte(from.Byte), func(r bucket.Range, _ listing) error {
+		s.Bucket.ForgetObject(r.Object)
+		x, err := s.Bucket.ReadBlockIndex(ctx, r)
+		if err != nil {
+			return err
+		}
+		endByte := min(endByte, r.End.Byte, s.EndByte)
+		start, end := x.GetExtent(findBlock(x, atByte(from.Byte))).Start, x.GetExtent(findBlock(x, atByte(endByte-1))).End
+		blocks, err := s.Bucket.ReadChunk(ctx, x.Range, start, end.Byte)
+		if err != nil {
+			return err
+		}
+		chunk = store.Chunk{Start: from, Frames: blocks.Frames[from.Byte-start.Byte : endByte-start.Byte]}
+		return chunk.VerifyAhead()
+	})
+	return chunk, err
 }
 
 // FindRetainedStart returns the start of an object that has the first retained record.

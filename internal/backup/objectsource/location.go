@@ -122,10 +122,13 @@ func (s stream) useCopy(ctx context.Context, t target, use func(bucket.Range, li
 	var triedNames []string
 	isFinishedWith := func(ranges listing) bool {
 		for _, r := range ranges.listCopies(t) {
-			if slices.Contains(triedNames, r.Object) {
+			if slices.Contains(triedNames, r.Object) || r.Start.Byte >= s.EndByte {
 				continue
 			}
-			triedNames, err = append(triedNames, r.Object), use(r, ranges)
+			triedNames, err = append(triedNames, r.Object), s.checkOverlaps(ctx, r, ranges)
+			if err == nil {
+				err = use(r, ranges)
+			}
 			if !IsLoss(err) {
 				return true
 			}

@@ -38,6 +38,9 @@ func (s stream) lookUpKey(ctx context.Context, q query.Query) (answer query.Answ
 			part := q
 			part.Until = answer.Offset
 			records, err := s.searchObject(ctx, r, part)
+			if err == nil {
+				err = s.checkOverlaps(ctx, r, ranges)
+			}
 			if err != nil && index > 0 {
 				return nil // The next query begins with this object, and tries its other copies.
 			} else if err != nil {

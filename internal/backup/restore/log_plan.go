@@ -91,6 +91,8 @@ func (plan *LogPlan) describeState(state *State) {
 func (p *Plan) isListingEnough(log *catalog.Log, r bucket.Range) bool {
 	if count := len(log.Recoveries); p.request.ReadConcurrency > 0 || (count > 0 && log.Recoveries[count-1].Survivor != 0) {
 		return false
+	} else if count == 0 && r.History.Generation > 0 {
+		return false // It may be of a recovered copy of the cluster.
 	}
 	isCopy := log.Origin != nil && r.End.Byte < log.Origin.EndByte
 	return isCopy || (r.CheckpointIndex != 0 && (p.request.ToTime.IsZero() || r.CaptureTime <= p.request.ToTime.UnixNano()))

@@ -47,7 +47,7 @@ type Plan struct {
 	OtherDeletedLogs []ids.LogID
 
 	request Request
-	// catalogTime is that of the catalog object of the requested time, or zero.
+	// catalogTime is that of the last upload of the catalog of the requested time, or zero.
 	catalogTime time.Time
 	// sources has the origins of Logs.
 	sources *Sources
@@ -186,13 +186,15 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 	if err != nil {
 		return changeTime, err
 	}
-	current := slices.IndexFunc(objects, func(object bucket.Object) bool {
-		return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime)
-	})
+	isInTime := func(object bucket.Object) bool { return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime) }
+	current := slices.IndexFunc(objects, isInTime)
 	if current < 0 {
 		current = len(objects)
-	} else {
-		p.catalogTime = objects[current].Time
+	}
+	for _, object := range objects[current:] {
+		if object.HasPositionOf(objects[current]) && isInTime(object) && object.Time.After(p.catalogTime) {
+			p.catalogTime = object.Time
+		}
 	}
 	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
 	isListed := map[ids.LogID]bool{}

@@ -47,6 +47,9 @@ func (s *session) reconcileLeaders(
 	examined := s.retentionCatalog.Load()
 	response.ArchivesOutdated = examined == nil || position.IsAfter(examined.Position())
 	response.HasArchives = s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
+	for _, log := range s.node.ListUncheckedLogs() {
+		response.UncheckedLogIds = append(response.UncheckedLogIds, uint64(log))
+	}
 	if err != nil {
 		response.NeedsCatalog = position.IsAfter(s.Catalog().Position()) && !s.canRelay()
 		return response

@@ -29,7 +29,9 @@ type logHistory struct {
 	rollbackNodes []ids.NodeID
 	// damagedNode reported in this round that its replica cannot start, or is zero.
 	damagedNode ids.NodeID
-	load        loadMeter
+	// hasUncheckedHolder means that a retiring replica has reported in this round that it may have the only intact copy of some records.
+	hasUncheckedHolder bool
+	load               loadMeter
 	// hasPlannedMove means that this controller has started the move in progress.
 	hasPlannedMove bool
 

@@ -20,7 +20,7 @@ const (
 func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	settledVoters := log.report.SettledVoters
 	settled := hasSameMembers(settledVoters, log.Voters)
-	if log.Moving && settled && !log.HasLoan() {
+	if log.Moving && settled && !log.HasLoan() && !log.hasUncheckedHolder {
 		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
 		if !log.hasPlannedMove {
 			log.replicaBackoff.extend(p.now + minBackoff) // Balancing must not undo an operator's move at once.

@@ -49,6 +49,7 @@ func (r *round) recordReports(reports Reports) {
 	for _, log := range r.awakeLogs {
 		log.rollbackNodes = nil
 		log.damagedNode = 0
+		log.hasUncheckedHolder = false
 	}
 	for _, node := range r.nodes {
 		r.recordReport(node, reports[node.ID])
@@ -78,6 +79,9 @@ func (r *round) recordReport(node *nodeHistory, report *clusterv1.ReconcileLeade
 	}
 	for _, id := range report.GetDamagedLogIds() {
 		r.wakeLog(ids.LogID(id)).damagedNode = node.ID
+	}
+	for _, id := range report.GetUncheckedLogIds() {
+		r.wakeLog(ids.LogID(id)).hasUncheckedHolder = true
 	}
 	node.reportID = report.GetReportId()
 	node.reportedAt = r.now

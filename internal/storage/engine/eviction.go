@@ -70,13 +70,15 @@ func (e *Engine) DescribeEvictedRecords(id ids.LogID) (firstOffset uint64, end s
 	return state.GetFirstOffset(), end, state.Sequencer.ListUploadedHistories()
 }
 
-// FindRetainedSegment returns the bounds of the local segment that has streamByte, without the frames that retention has removed.
-// It blocks on disk.
-func (e *Engine) FindRetainedSegment(id ids.LogID, streamByte uint64) (extent store.Extent, err error) {
+// FindRetainedSegment returns the bounds of the local segment that has streamByte, without the frames that retention has removed
+// and those before firstOffset. It blocks on disk.
+func (e *Engine) FindRetainedSegment(id ids.LogID, firstOffset, streamByte uint64) (extent store.Extent, err error) {
 	err = e.readView(id, func(v *view) (err error) {
 		extent, err = v.store.FindSegment(streamByte)
-		if err == nil && extent.Start.Offset < v.firstOffset {
-			extent.Start, err = v.store.SeekOffset(v.firstOffset, extent.End)
+		if firstOffset = max(firstOffset, v.firstOffset); err == nil && extent.End.Offset <= firstOffset {
+			extent.Start = extent.End
+		} else if err == nil && extent.Start.Offset < firstOffset {
+			extent.Start, err = v.store.SeekOffset(firstOffset, extent.End)
 		}
 		return err
 	})

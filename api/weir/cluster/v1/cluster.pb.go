@@ -1703,8 +1703,10 @@ type ReconcileLeadersResponse struct {
 	ArchivesOutdated bool `protobuf:"varint,15,opt,name=archives_outdated,json=archivesOutdated,proto3" json:"archives_outdated,omitempty"`
 	// How many more bytes of replicas the node's disk can take. Unset before v0.4.0.
 	DiskRoomBytes *uint64 `protobuf:"varint,16,opt,name=disk_room_bytes,json=diskRoomBytes,proto3,oneof" json:"disk_room_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The logs whose retiring replica on the node has yet to read its uploaded records back from the object store.
+	UncheckedLogIds []uint64 `protobuf:"varint,90,rep,packed,name=unchecked_log_ids,json=uncheckedLogIds,proto3" json:"unchecked_log_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
@@ -1833,6 +1835,13 @@ func (x *ReconcileLeadersResponse) GetDiskRoomBytes() uint64 {
 		return *x.DiskRoomBytes
 	}
 	return 0
+}
+
+func (x *ReconcileLeadersResponse) GetUncheckedLogIds() []uint64 {
+	if x != nil {
+		return x.UncheckedLogIds
+	}
+	return nil
 }
 
 // LeaderReport is a leader's view of its log.
@@ -3313,7 +3322,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xf8\x05\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xa4\x06\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -3329,7 +3338,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x12#\n" +
 	"\rneeds_catalog\x18\x0e \x01(\bR\fneedsCatalog\x12+\n" +
 	"\x11archives_outdated\x18\x0f \x01(\bR\x10archivesOutdated\x12+\n" +
-	"\x0fdisk_room_bytes\x18\x10 \x01(\x04H\x00R\rdiskRoomBytes\x88\x01\x01\x1aE\n" +
+	"\x0fdisk_room_bytes\x18\x10 \x01(\x04H\x00R\rdiskRoomBytes\x88\x01\x01\x12*\n" +
+	"\x11unchecked_log_ids\x18Z \x03(\x04R\x0funcheckedLogIds\x1aE\n" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x12\n" +

@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// damageSegmentObject flips a bit in the frames of the object of log at index, oldest first.
+func damageSegmentObject(t *testing.T, c *virtual.Cluster, log string, index int) {
+	key := listSegmentObjects(t, c, log)[index]
+	damaged := c.ObjectStore.CopyObjects()[key]
+	damaged[len(damaged)/3] ^= 1
+	c.ObjectStore.SetObject(key, damaged)
+}
+
+// The new replica checks only a listing, which does not show the damage.
+func TestMovedReplicaChecksItsObjectsBeforeItsRemoval(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, keepAllBytes, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 4)
+		expected := readRecords(t, c, "log")
+		damageSegmentObject(t, c, "log", 1)
+		c.ObjectStore.SetFault(rejectWrites)
+		from := c.FindLeader("log")
+		_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "log", FromNode: from.Name, ToNode: c.ListOthers(from)[0].Name})
+		require.NoError(t, err)
+		time.Sleep(maxLoss)
+		c.ObjectStore.SetFault(storetest.Forward)
+		c.WaitUntil("the move has ended", func(context.Context) error {
+			if count := countSegmentFiles(from); count > 5 {
+				return fmt.Errorf("segmentFileCount=%d", count)
+			}
+			return nil
+		})
+		requireQueries(t, c, "log", expected)
+	})
+}
+
+func TestReturningReplicaChecksItsObjectsBeforeItSkipsRecords(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		node := c.Nodes[2]
+		node.Stop()
+		node.Settings.Eviction.LocalHistoryBytes = keepAllBytes
+		node.Start()
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 3)
+		node.Stop()
+		time.Sleep(time.Second)
+		appendHistory(t, c, "log", 3)
+		expected := readRecords(t, c, "log")
+		// The restart drops the entries, so that only a snapshot can follow.
+		for _, other := range c.Nodes[:2] {
+			other.Stop()
+			other.Start()
+		}
+		time.Sleep(3 * maxLoss)
+		damageSegmentObject(t, c, "log", 1)
+
+		c.ObjectStore.SetFault(storetest.Reject(http.StatusServiceUnavailable, "SlowDown"))
+		node.Start()
+		time.Sleep(2 * maxLoss)
+		c.ObjectStore.SetFault(storetest.Forward)
+		waitForEviction(t, c, "log", expected[200].Offset)
+		collectAfter(c, 0) // The restart empties the caches.
+		requireQueries(t, c, "log", expected)
+	})
+}
+
+// A block-level snapshot leaves no trace, so both sides upload other records for the same offsets of one history.
+func TestRollbackWithoutTraceReadsNoDiscardedRecord(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 1}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 1)
+		node := c.Nodes[0]
+		node.Stop()
+		snapshot := node.Disk.Clone()
+		node.Start()
+		appendHistory(t, c, "log", 3)
+		node.Stop()
+		node.Disk = snapshot
+		node.Start()
+		c.Client = c.NewClient("later")
+		var values []string
+		for number := range 3 * roundRecordCount {
+			values = append(values, createValue("kept", number, historyValueBytes+100))
+			_, err := c.Client.Append(t.Context(), "log", client.Record{Value: []byte(values[number])})
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(2 * maxLoss)
+		collectAfter(c, 0)
+		var actual []string
+		for _, record := range readRecords(t, c, "log")[roundRecordCount:] {
+			actual = append(actual, string(record.Value))
+		}
+		require.Equal(t, values, actual)
+		require.Contains(t, getStatus(t, c).String(), "have different records")
+	})
+}
+
+// A read needs the envelope, the index and a whole block of an object, of which one segment is only a part.
+func TestEvictionNoticesDamageAnywhereInAnObject(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 1}, keepAllBytes, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 9)
+		expected := readRecords(t, c, "log")
+		for index, key := range listSegmentObjects(t, c, "log")[:8] {
+			damaged := c.ObjectStore.CopyObjects()[key]
+			damaged[(len(damaged)-1)*index/7] ^= 1
+			c.ObjectStore.SetObject(key, damaged)
+		}
+		// Each limit evicts two more segments.
+		for limit := 1700 * config.KiB; limit > 0; limit -= 128 * config.KiB {
+			restartWithLimit(c, limit)
+			time.Sleep(maxLoss)
+		}
+		waitForEviction(t, c, "log", expected[400].Offset)
+		collectAfter(c, 0) // The restart empties the caches.
+		requireQueries(t, c, "log", expected)
+	})
+}
