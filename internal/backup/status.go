@@ -128,7 +128,7 @@ func (s *Service) sampleStatus(ctx context.Context) {
 			s.releaseSources(local)
 		}
 		sample := statusSample{status: s.GetStatus(), time: time.Now()}
-		if sample.status.ObjectStore+sample.status.Error+sample.status.RestoreError == "" && sample.status.DependentLogCount == 0 {
+		if sample.status.ObjectStore+sample.status.Error+sample.status.RestoreError+sample.status.EvictionError == "" && sample.status.DependentLogCount == 0 {
 			sample.status = nil
 		}
 		s.sample.Store(&sample)

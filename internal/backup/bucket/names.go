@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
-	"slices"
-	"strings"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -74,22 +72,17 @@ func (b *Bucket) parseSegmentName(log ids.LogID, name string) (Range, error) {
 }
 
 func (b *Bucket) createCatalogName(position catalog.Position, unixNanos int64) string {
-	return b.formatDirectory("catalogs") + fmt.Sprintf(catalogFormat, ^position.HistoryID, ^position.Version, uint64(unixNanos), rand.Uint32())
+	return b.formatDirectory("catalogs") + fmt.Sprintf(catalogFormat, ^position.HistoryID, ^position.Version, ^uint64(unixNanos), rand.Uint32())
 }
 
 func parseCatalogTime(name string) (unixNanos int64, err error) {
 	var time uint64
 	_, err = fmt.Sscanf(path.Base(name), catalogFormat, new(uint64), new(uint64), &time, new(uint32))
-	return int64(time), err
+	return int64(^time), err
 }
 
 // ParseCatalogHistory returns the catalog.Position.HistoryID of a result of ListCatalogs, and the prefix of the names of that history.
 func ParseCatalogHistory(name string) (historyID uint64, prefix string) {
 	_, _ = fmt.Sscanf(path.Base(name), "%016x", &historyID) // ListCatalogs has parsed it.
 	return ^historyID, fmt.Sprintf("%s/%016x", path.Dir(name), historyID)
-}
-
-// HasPositionOf reports whether two results of ListCatalogs have the same state.
-func (o Object) HasPositionOf(other Object) bool {
-	return slices.Equal(strings.Split(path.Base(o.Name), "_")[:2], strings.Split(path.Base(other.Name), "_")[:2])
 }

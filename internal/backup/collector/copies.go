@@ -92,7 +92,8 @@ func (p *pass) findRecoveredHistory(ctx context.Context, id ids.LogID) (*bucket.
 		isTried[segment.History] = true
 		// A recovery chooses a random MinOffset.
 		state, err := p.readState(ctx, segment)
-		if readErr = err; err == nil && state.MinOffset() == log.MinOffset() {
+		readErr = err
+		if err == nil && state.MinOffset() == log.MinOffset() {
 			found = &segment.History
 		}
 		return found == nil && err == nil

@@ -82,6 +82,8 @@ func IsLoss(err error) bool {
 type stream struct {
 	*Source
 	Location
+	// lookupKey is nil except in a lookup.
+	lookupKey []byte
 }
 
 func (s stream) getListingsKey() cacheKey {

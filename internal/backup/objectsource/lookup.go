@@ -22,6 +22,7 @@ const (
 
 // lookUpKey searches the objects of one listing, up to the first block with a match.
 func (s stream) lookUpKey(ctx context.Context, q query.Query) (answer query.Answer, err error) {
+	s.lookupKey = q.Key
 	err = s.useCopy(ctx, atOffset(q.Until-1), func(last bucket.Range, ranges listing) error {
 		chain := []bucket.Range{last}
 		for _, r := range slices.Backward(ranges) {

@@ -15,12 +15,17 @@ import (
 // errForked is no loss, because neither another copy nor another upload would end it.
 var errForked = errors.New("two objects have different records, because a block-level copy of the disks has used the store")
 
-// checkOverlaps fails unless r agrees with each intact one of ranges that has some of its bytes.
+// checkOverlaps fails unless r agrees with each intact one of ranges that has some of its bytes. For a lookup, it compares only
+// two objects of which one may have its key.
 func (s stream) checkOverlaps(ctx context.Context, r bucket.Range, ranges listing) error {
+	lacksKey := func(r bucket.Range) bool {
+		x, err := s.loadIndex(ctx, r)
+		return err == nil && !x.MayContainKey(s.lookupKey)
+	}
 	for index := range ranges {
 		other := &ranges[index]
 		endByte := min(r.End.Byte, other.End.Byte)
-		if max(r.Start.Byte, other.Start.Byte) >= endByte || other.Object == r.Object {
+		if max(r.Start.Byte, other.Start.Byte) >= endByte || other.Object == r.Object || (s.lookupKey != nil && lacksKey(r) && lacksKey(*other)) {
 			continue
 		}
 		actual, err := s.findFrameEnd(ctx, r, endByte-1)
@@ -44,7 +49,8 @@ func (s stream) findFrameEnd(ctx context.Context, r bucket.Range, streamByte uin
 		return end, err
 	}
 	blockIndex := findBlock(x, atByte(streamByte))
-	if end = x.GetExtent(blockIndex).End; end.Byte == streamByte+1 {
+	end = x.GetExtent(blockIndex).End
+	if end.Byte == streamByte+1 {
 		return end, nil
 	}
 	entry, err := s.startBlockLoad(ctx, x, blockIndex)

@@ -44,7 +44,7 @@ func (s *Source) useLocations(locations []Location, use func(stream) error) erro
 	}
 	var errs []error
 	for _, location := range locations {
-		err := use(stream{s, location})
+		err := use(stream{Source: s, Location: location})
 		if err == nil {
 			return nil
 		}

@@ -186,15 +186,13 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 	if err != nil {
 		return changeTime, err
 	}
-	isInTime := func(object bucket.Object) bool { return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime) }
-	current := slices.IndexFunc(objects, isInTime)
+	current := slices.IndexFunc(objects, func(object bucket.Object) bool {
+		return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime)
+	})
 	if current < 0 {
 		current = len(objects)
-	}
-	for _, object := range objects[current:] {
-		if object.HasPositionOf(objects[current]) && isInTime(object) && object.Time.After(p.catalogTime) {
-			p.catalogTime = object.Time
-		}
+	} else {
+		p.catalogTime = objects[current].Time
 	}
 	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
 	isListed := map[ids.LogID]bool{}

@@ -75,7 +75,8 @@ func (e *Engine) DescribeEvictedRecords(id ids.LogID) (firstOffset uint64, end s
 func (e *Engine) FindRetainedSegment(id ids.LogID, firstOffset, streamByte uint64) (extent store.Extent, err error) {
 	err = e.readView(id, func(v *view) (err error) {
 		extent, err = v.store.FindSegment(streamByte)
-		if firstOffset = max(firstOffset, v.firstOffset); err == nil && extent.End.Offset <= firstOffset {
+		firstOffset = max(firstOffset, v.firstOffset)
+		if err == nil && extent.End.Offset <= firstOffset {
 			extent.Start = extent.End
 		} else if err == nil && extent.Start.Offset < firstOffset {
 			extent.Start, err = v.store.SeekOffset(firstOffset, extent.End)

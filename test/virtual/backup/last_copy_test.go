@@ -130,3 +130,16 @@ func TestEvictionNoticesDamageAnywhereInAnObject(t *testing.T) {
 		requireQueries(t, c, "log", expected)
 	})
 }
+
+func TestStatusReportsEvictedRecordsWithoutAStore(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 1}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 2)
+		waitForEviction(t, c, "log", readRecords(t, c, "log")[50].Offset)
+		c.Nodes[0].Settings.ObjectStore = config.ObjectStore{URL: "none", RestoreWindow: config.DefaultRestoreWindow}
+		collectAfter(c, 0)
+		status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Contains(t, status.String(), "uploaded-history")
+	})
+}

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -49,6 +50,21 @@ func (s *scenario) listSegmentObjects(log ids.LogID) (objects []segmentObject) {
 // isUploaded is false in a run without evictions, whose replicas must keep all records by themselves.
 func (s *scenario) isUploaded(log ids.LogID, offset uint64) bool {
 	return s.hasEvictions && containsOffset(s.listSegmentObjects(log), offset)
+}
+
+// skipUploaded returns the first offset from offset on for which isUploaded is false.
+func (s *scenario) skipUploaded(log ids.LogID, offset uint64) uint64 {
+	if !s.hasEvictions {
+		return offset
+	}
+	objects := s.listSegmentObjects(log)
+	slices.SortFunc(objects, func(a, b segmentObject) int { return cmp.Compare(a.startOffset, b.startOffset) })
+	for _, object := range objects {
+		if object.startOffset <= offset {
+			offset = max(offset, object.endOffset)
+		}
+	}
+	return offset
 }
 
 // findEvictedBeforeArchives returns whether an archive of log begins after an offset that a segment object still has. A

@@ -58,7 +58,7 @@ func (s *scenario) lendReplica() {
 
 // startCopyChecks checks the disks of the members until the returned function is called.
 func (s *scenario) startCopyChecks(log ids.LogID) (stop func()) {
-	checker := &copyChecker{log: log, isUploaded: func(offset uint64) bool { return s.isUploaded(log, offset) }, nodes: slices.Clone(s.members), holders: map[tailReplica][]*virtual.Node{}}
+	checker := &copyChecker{log: log, skipUploaded: func(offset uint64) uint64 { return s.skipUploaded(log, offset) }, nodes: slices.Clone(s.members), holders: map[tailReplica][]*virtual.Node{}}
 	ctx, cancel := context.WithCancel(s.t.Context())
 	result := make(chan error)
 	go func() {
@@ -111,8 +111,8 @@ type tailReplica struct {
 type copyChecker struct {
 	log   ids.LogID
 	nodes []*virtual.Node
-	// isUploaded reports whether a segment object has a record, which H1 and H3 accept in place of replicas.
-	isUploaded func(offset uint64) bool
+	// skipUploaded returns the first offset from offset on that no segment object has. H1 and H3 accept one in place of replicas.
+	skipUploaded func(offset uint64) uint64
 	// holders has the members that had the first record while a tailReplica voted.
 	holders        map[tailReplica][]*virtual.Node
 	tailCheckCount int
@@ -139,21 +139,23 @@ func (c *copyChecker) checkCopies() error {
 	for _, voter := range configuration.Voters {
 		layout := layouts[hosts[voter]]
 		for _, missing := range layout.missing {
-			hasStart := func(id ids.ReplicaID) bool { return !layouts[hosts[id]].isMissing(missing.start) }
-			if !configuration.LeaveJoint().HasQuorum(hasStart) && !c.isUploaded(missing.start) {
-				return fmt.Errorf("H1, H2: offset=%d is missing on a majority of voters=%v", missing.start, configuration.Voters)
+			offset := c.skipUploaded(missing.start)
+			hasOffset := func(id ids.ReplicaID) bool { return !layouts[hosts[id]].isMissing(offset) }
+			if offset < missing.end && !configuration.LeaveJoint().HasQuorum(hasOffset) {
+				return fmt.Errorf("H1, H2: offset=%d is missing on a majority of voters=%v", offset, configuration.Voters)
 			}
 		}
 		if !layout.isMissing(layout.firstOffset) {
 			continue
 		}
 		tail := tailReplica{voter, layout.firstOffset}
+		offset := c.skipUploaded(tail.firstOffset)
 		hasRecord := func(node *virtual.Node) bool {
-			return node != nil && layouts[node].firstOffset <= tail.firstOffset && !layouts[node].isMissing(tail.firstOffset)
+			return node != nil && layouts[node].firstOffset <= offset && !layouts[node].isMissing(offset)
 		}
 		for _, holder := range former[tail] {
-			if !hasRecord(holder) && !c.isUploaded(tail.firstOffset) {
-				return fmt.Errorf("H3: %s has deleted offset=%d, which voter=%v lacks", holder.Name, tail.firstOffset, voter)
+			if (layouts[holder].firstOffset > offset && layout.isMissing(offset)) || (offset == tail.firstOffset && !hasRecord(holder)) {
+				return fmt.Errorf("H3: %s has deleted offset=%d, which voter=%v lacks", holder.Name, offset, voter)
 			}
 		}
 		c.holders[tail] = former[tail]
