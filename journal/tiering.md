@@ -32,7 +32,7 @@ A replica takes the oldest sealed segments below the committed segment mark, and
 objects to the same hash (H4). It writes its durable checkpoint again with the later start, so it also frees a full disk, on which apply never reaches the mark's entry.
 
 A new replica reads only a listing and the last block, and then drops its missing range. Otherwise its time would grow with the history. So that nobody relies on an unread object, the uploader reads each one back.
-If the check fails, the replica fetches the range from its peers as before. A replica that returns after its source has evicted beyond its end relies on that source's check, and drops its own older frames.
+If the check fails, the replica fetches the range from its peers as before. The full check belongs to whoever removes a copy: see the [independent test](#independent-test).
 
 By default a node keeps half of the space that nothing else uses. A fraction of the disk's size would ignore key files and other programs.
 
@@ -110,3 +110,34 @@ A damaged tail object is not noticed; the next segment object replaces it within
 
 A third of the seeds evict, each node with its own limit, and `lose-object` removes an object that every replica still has. Three mutations fail seeds: an eviction that trims, one that reads
 no object, and a history that forgets the former. Fourteen more each fail a test of `test/virtual/backup`, one of them only after that test stalled apply.
+
+## Independent test
+
+Four real nodes ran with `--local-history-bytes 0`, against a directory and against SeaweedFS 4.18, under kills, pauses, erased directories, full disks, moves and clock steps of 300 hours. The checker compared each
+acknowledged record through gRPC and Kafka, sampled HTTP reads, lookups and seeks, and reported a planted difference. All were exact, also after a trim inside a frame, a lowered and a raised retention, an undelete, a restore and
+a change to one replica and back. With `--object-store none`, another URL or another key, reads and lookups failed explicitly, `weir verify` failed and appends went on.
+
+Each of these lost records or gave a wrong answer in `test/virtual/backup`:
+
+| Found | Fix |
+|---|---|
+| A recovered copy of the directories reached the store once. A window later, the original's own collector took the copy's history for the successor of its own | Only the history with the present catalog's `MinOffset` supersedes another. A cluster that finds a later recovery's catalog deletes nothing, and says so |
+| A running copy deleted the history that it had replaced, or a log that it had deleted | Each node writes a *lease* every hour, with its catalog's position. No record is deleted while a lease of the last window is behind the boundary, or of another history |
+| After a rollback, a discarded history superseded the one that the log had yet to copy | The same check of `MinOffset`. Nothing of a recovered log expires before its history has a checkpoint |
+| A block-level copy trimmed, and the original's collector believed its checkpoint | A voter must confirm the first offset. Interleaved leases of two processes of one node stop all deletions |
+| After a block-level rollback, reads returned the discarded records for newly acknowledged offsets | Overlapping objects must agree in the hash of their last common frame, or the read fails. So does the eviction, which keeps the right records local |
+| A move skipped an object that was damaged, and then removed the only intact replica | A retiring replica reads its objects back, and the controller keeps it until then |
+| A returning replica dropped the only intact copy for a snapshot that began later | It reads its objects back before the install |
+| An eviction read only its own bytes of an object. Reads also need the envelope, the index and the rest of the block | The check reads what a read does, without a cached envelope |
+
+| Option that lost | Why |
+|---|---|
+| Never delete a history after a recovery of the catalog | Expired and deleted records would stay for good |
+| A recovered cluster gets a new directory of objects | It reads the evicted records from the old one, whose collector may still run |
+| The new replica reads all objects | The repair of a lost machine would grow with the history, and a later move from that replica would check nothing |
+| The returning replica keeps its frames aside until the store answers | It needs a second persistent store for each log. So this snapshot waits for the object store, against H7; it happens only after the source has evicted beyond the replica's end |
+
+Leases cost 43,000 PUTs a month for 60 nodes. They also keep the objects of an archive that is not filled yet. A side that is silent for a whole window counts as replaced: nothing can tell it from a lost cluster.
+A replica that is unreachable when its move ends, and a store that a new replica inherits, are still removed without a check of their own.
+
+The seeded checks of H1 and H3 had accepted a missing range whose first record was uploaded. They now examine its first record that is not.

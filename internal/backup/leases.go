@@ -4,6 +4,7 @@ package backup
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -14,6 +15,7 @@ import (
 // newLeaseUploader returns a job that renews the node's leases.
 func (s *Service) newLeaseUploader() func(context.Context, *bucket.Bucket) error {
 	var renewalTime time.Time
+	process := rand.Uint64()
 	return func(ctx context.Context, target *bucket.Bucket) error {
 		local := s.member.Node()
 		if local == nil || time.Now().Before(renewalTime) {
@@ -25,7 +27,7 @@ func (s *Service) newLeaseUploader() func(context.Context, *bucket.Bucket) error
 				pinnedLogs[manifest.Log] = true
 			}
 		}
-		lease := bucket.Lease{Position: s.member.Catalog().Position(), Node: s.member.NodeID(), RestoreWindow: s.stores.RestoreWindow}
+		lease := bucket.Lease{Position: s.member.Catalog().Position(), Node: s.member.NodeID(), RestoreWindow: s.stores.RestoreWindow, Process: process}
 		for lease.PinnedLog = range pinnedLogs {
 			if err := target.PutLease(ctx, lease); err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/collector"
 	"github.com/saltmarsh/weir/internal/backup/restore"
@@ -115,12 +116,12 @@ func (s *Service) isCatalogLeader() bool {
 
 // newCollection returns a job that deletes objects while the node leads the catalog.
 func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
-	objects := collector.New(s.stores.RestoreWindow)
+	objects := collector.New(s.stores.RestoreWindow, s.findFirstOffset)
 	var passTime time.Time
 	var err error
 	return func(ctx context.Context, target *bucket.Bucket) error {
 		if !s.isCatalogLeader() {
-			objects, passTime, err = collector.New(s.stores.RestoreWindow), time.Time{}, nil
+			objects, passTime, err = collector.New(s.stores.RestoreWindow, s.findFirstOffset), time.Time{}, nil
 		} else if time.Since(passTime) >= collector.Interval {
 			passTime, err = time.Now(), objects.Collect(ctx, target, s.member.Catalog())
 			// A restore tells the histories of a copy by the time of the cluster's own last catalog object.
@@ -130,6 +131,27 @@ func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
 		}
 		return err
 	}
+}
+
+// findFirstOffset returns that of the first voter of log that answers.
+func (s *Service) findFirstOffset(ctx context.Context, log *catalog.Log) (uint64, error) {
+	errs := []error{fmt.Errorf("no voter of log %q reports its first offset", log.Name)}
+	for _, voter := range log.Voters {
+		connection, err := s.member.Connection(voter.Node())
+		var response *weirv1.GetNodeStatusResponse
+		if err == nil {
+			callContext, cancel := context.WithTimeout(ctx, tailInterval)
+			response, err = weirv1.NewAdminServiceClient(connection).GetNodeStatus(callContext, &weirv1.GetNodeStatusRequest{LogIds: []uint64{uint64(log.ID)}})
+			cancel()
+		}
+		for _, replica := range response.GetReplicas() {
+			if replica.ReplicaId == uint64(voter) && replica.NextOffset > 0 {
+				return replica.FirstOffset, nil
+			}
+		}
+		errs = append(errs, err)
+	}
+	return 0, errors.Join(errs...)
 }
 
 // newCatalogUploader returns a job that uploads the catalog after each change that concerns a restore.

@@ -14,7 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 )
 
-const leaseFormat = "%016x_%016x_%08x_%016x_%016x_%08x"
+const leaseFormat = "%016x_%016x_%08x_%016x_%016x_%016x_%08x"
 
 // Lease is a lease object.
 type Lease struct {
@@ -22,6 +22,8 @@ type Lease struct {
 	Position      catalog.Position
 	Node          ids.NodeID
 	RestoreWindow time.Duration
+	// Process is random, and the same in all leases until Node restarts.
+	Process uint64
 	// PinnedLog, unless it is 0, has objects that Node has yet to copy to an archive.
 	PinnedLog ids.LogID
 	// Only ListLeases sets Object and StoreTime.
@@ -32,7 +34,7 @@ type Lease struct {
 // PutLease uploads lease under a new name.
 func (b *Bucket) PutLease(ctx context.Context, lease Lease) error {
 	name := fmt.Sprintf(leaseFormat, lease.Position.HistoryID, lease.Position.Version, uint32(lease.Node), int64(lease.RestoreWindow),
-		uint64(lease.PinnedLog), rand.Uint32())
+		lease.Process, uint64(lease.PinnedLog), rand.Uint32())
 	return b.putObject(ctx, b.formatDirectory("leases")+name, []byte("\n"))
 }
 
@@ -41,7 +43,7 @@ func (b *Bucket) ListLeases(ctx context.Context) (leases []Lease, err error) {
 	err = objectstore.ListAll(ctx, b.store, b.formatDirectory("leases"), objectstore.MaxPageSize, func(info objectstore.Info) error {
 		lease := Lease{Object: info.Name, StoreTime: info.ModifyTime}
 		if _, err := fmt.Sscanf(path.Base(info.Name), leaseFormat, &lease.Position.HistoryID, &lease.Position.Version, &lease.Node,
-			&lease.RestoreWindow, &lease.PinnedLog, new(uint32)); err == nil {
+			&lease.RestoreWindow, &lease.Process, &lease.PinnedLog, new(uint32)); err == nil {
 			leases = append(leases, lease)
 		}
 		return nil

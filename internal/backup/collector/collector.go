@@ -23,6 +23,8 @@ const (
 type Collector struct {
 	// restoreWindow is how long every past state stays restorable.
 	restoreWindow time.Duration
+	// findFirstOffset asks the replicas of a log.
+	findFirstOffset func(context.Context, *catalog.Log) (uint64, error)
 	// segments has the results of findSegment that the last pass has used.
 	segments map[streamID]bucket.Range
 	// blockers has a range that was not covered, for each tail object that the last pass has kept.
@@ -34,7 +36,9 @@ type Collector struct {
 }
 
 // New returns a Collector that knows nothing.
-func New(restoreWindow time.Duration) *Collector { return &Collector{restoreWindow: restoreWindow} }
+func New(restoreWindow time.Duration, findFirstOffset func(context.Context, *catalog.Log) (uint64, error)) *Collector {
+	return &Collector{restoreWindow: restoreWindow, findFirstOffset: findFirstOffset}
+}
 
 // pass is one call of Collect.
 type pass struct {
@@ -79,7 +83,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 	errs = append(errs, c.collectTails(ctx, p), target.DeleteProbes(ctx, now.Add(-expiryInterval)))
 	if now.Sub(c.expiryTime).Abs() >= expiryInterval && p.boundary != nil {
 		c.expiryTime = now
-		errs = append(errs, p.deleteExpiredKeys(ctx), p.deleteExpiredSegments(ctx))
+		errs = append(errs, p.deleteExpiredKeys(ctx), p.deleteExpiredSegments(ctx, c.findFirstOffset))
 	}
 	return errors.Join(errs...)
 }

@@ -7,14 +7,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// MaxLeaseInterval is the longest time between two leases of a node that reaches the store.
-const MaxLeaseInterval = time.Hour
+const (
+	// MaxLeaseInterval is the longest time between two leases of a node that reaches the store.
+	MaxLeaseInterval = time.Hour
+	// maxRequestDelay is how long after the end of a process the store may still create its object.
+	maxRequestDelay = time.Minute
+)
 
 // ErrReplaced means that the store has a catalog from a later forced recovery than the cluster's.
 var ErrReplaced = errors.New("a recovered copy of this cluster has used the store")
@@ -32,8 +37,8 @@ func (p *pass) checkNewestCatalog(newest bucket.Object) error {
 // applyLeases clears p.boundary if a node that has not learned of it has used the store since. It deletes the expired leases.
 func (p *pass) applyLeases(ctx context.Context) error {
 	leases, err := p.bucket.ListLeases(ctx)
-	isBlocked := err != nil
-	var conflictErr error
+	conflictErr := findConcurrentProcesses(leases)
+	isBlocked := err != nil || conflictErr != nil
 	for _, lease := range leases {
 		horizon := p.horizon
 		// Another copy may have a longer window.
@@ -49,7 +54,7 @@ func (p *pass) applyLeases(ctx context.Context) error {
 		p.isPinned[lease.PinnedLog] = true
 		if p.boundary != nil && !p.knowsBoundary(lease) {
 			isBlocked = true
-			if p.now.Sub(lease.StoreTime) < 2*MaxLeaseInterval {
+			if conflictErr == nil && p.now.Sub(lease.StoreTime) < 2*MaxLeaseInterval {
 				conflictErr = fmt.Errorf("node_id=%d uses the store with an outdated catalog, or in another copy of this cluster; "+
 					"deletions resume one restore window after that has ended", lease.Node)
 			}
@@ -59,6 +64,31 @@ func (p *pass) applyLeases(ctx context.Context) error {
 		p.boundary = nil
 	}
 	return errors.Join(err, conflictErr)
+}
+
+// findConcurrentProcesses fails if a process has renewed its lease well after another one of its node. That shows a block-level copy,
+// whose catalog has the same history, and versions that say nothing. It sorts leases.
+func findConcurrentProcesses(leases []bucket.Lease) error {
+	type nodeHistory struct {
+		node      ids.NodeID
+		historyID uint64
+	}
+	slices.SortFunc(leases, func(a, b bucket.Lease) int { return a.StoreTime.Compare(b.StoreTime) })
+	last, endTimes := map[nodeHistory]bucket.Lease{}, map[uint64]time.Time{}
+	for _, lease := range leases {
+		if endTime, hasEnded := endTimes[lease.Process]; hasEnded && lease.StoreTime.Sub(endTime) > maxRequestDelay {
+			return fmt.Errorf("two processes have run as node_id=%d at the same time, as after a block-level copy of its disk; "+
+				"deletions resume one restore window after that has ended", lease.Node)
+		} else if hasEnded {
+			continue
+		}
+		key := nodeHistory{lease.Node, lease.Position.HistoryID}
+		if previous, found := last[key]; found && previous.Process != lease.Process {
+			endTimes[previous.Process] = lease.StoreTime
+		}
+		last[key] = lease
+	}
+	return nil
 }
 
 // knowsBoundary reports whether the catalog of lease is the boundary, or follows it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,17 +94,19 @@ func (p *pass) deleteSegments(ctx context.Context, log ids.LogID, isExpired func
 	return err
 }
 
-// deleteExpiredSegments deletes the segment objects that no state since the horizon needs.
-func (p *pass) deleteExpiredSegments(ctx context.Context) error {
+// deleteExpiredSegments deletes the segment objects that no state since the horizon needs. A checkpoint may be that of a copy of
+// the cluster, so findFirstOffset must confirm the expiry of any record.
+func (p *pass) deleteExpiredSegments(ctx context.Context, findFirstOffset func(context.Context, *catalog.Log) (uint64, error)) error {
 	var group errgroup.Group
 	group.SetLimit(bucket.Concurrency)
 	for _, log := range p.boundary.Logs() {
-		if mayExpire(log) && !p.isPinned[log.ID] {
+		if current := p.current.Log(log.ID); mayExpire(log) && !p.isPinned[log.ID] && current != nil && !current.Deleting {
 			group.Go(func() error {
 				if isReading, err := p.isReadingFormerHistory(ctx, log.ID); isReading {
 					return err
 				}
-				return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx))
+				findPresentOffset := sync.OnceValues(func() (uint64, error) { return findFirstOffset(ctx, p.current.Log(log.ID)) })
+				return p.deleteSegments(ctx, log.ID, p.newExpiryFilter(ctx, findPresentOffset))
 			})
 		}
 	}
@@ -118,12 +121,16 @@ func mayExpire(log *catalog.Log) bool {
 
 // newExpiryFilter finds the last checkpoint before the horizon in each history that is not superseded, and selects the objects
 // whose records it has no longer retained.
-func (p *pass) newExpiryFilter(ctx context.Context) func(bucket.Range) (bool, error) {
+func (p *pass) newExpiryFilter(ctx context.Context, findPresentOffset func() (uint64, error)) func(bucket.Range) (bool, error) {
 	var base bucket.Range
 	var firstOffset uint64
 	return func(segment bucket.Range) (bool, error) {
 		if base.CheckpointIndex != 0 && segment.History == base.History {
-			return segment.End.Offset <= firstOffset, nil
+			if segment.End.Offset > firstOffset {
+				return false, nil
+			}
+			presentOffset, err := findPresentOffset()
+			return err == nil && segment.End.Offset <= presentOffset, err
 		} else if base.CheckpointIndex != 0 && p.supersedes(ctx, base, segment) {
 			return true, nil
 		}

@@ -109,3 +109,51 @@ func TestRollbackKeepsTheObjectsThatItHasYetToCopy(t *testing.T) {
 		require.Equal(t, expected, readRecords(t, c, "log"))
 	})
 }
+
+// A block-level copy needs no forced recovery, and so has the histories of its original.
+func TestBlockLevelCopyCausesNoDeletionInItsOriginal(t *testing.T) {
+	const window = time.Hour
+	for _, isRunning := range []bool{false, true} {
+		t.Run(map[bool]string{false: "stopped after a trim", true: "running after a deletion"}[isRunning], func(t *testing.T) {
+			runWithEviction(t, virtual.Options{NodeCount: 1}, 0, func(t *testing.T, c *virtual.Cluster) {
+				original := c.Nodes[0]
+				original.Settings.ObjectStore.RestoreWindow = window
+				c.CreateLogs(1, "log")
+				appendHistory(t, c, "log", 3)
+				expected := readRecords(t, c, "log")
+				waitForEviction(t, c, "log", expected[100].Offset)
+				copied := c.StartSuccessor()
+				copied.Destroy()
+				original.Stop()
+				copied.Nodes[0].Disk, copied.Nodes[0].Settings = original.Disk.Clone(), original.Settings
+				original.Start()
+				time.Sleep(maxLoss)
+				copied.Nodes[0].Start()
+				time.Sleep(maxLoss)
+
+				if isRunning {
+					_, err := copied.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "log"})
+					require.NoError(t, err)
+					// The second pass of each collector follows a renewal of the leases, and the window of the deletion.
+					time.Sleep(9 * time.Minute)
+					c.ObjectStore.AgeObjects(window - 5*time.Minute)
+					time.Sleep(2 * time.Minute)
+					require.Contains(t, getStatus(t, c).String(), "at the same time")
+				} else {
+					_, err := copied.Admin().TrimLog(t.Context(), &weirv1.TrimLogRequest{Name: "log", BeforeOffset: expected[120].Offset})
+					require.NoError(t, err)
+					appendHistory(t, copied, "log", 1)
+					_, err = c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "log", RetentionBytes: new(uint64(1 << 30)), Confirm: true})
+					require.NoError(t, err)
+					time.Sleep(maxLoss)
+				}
+				copied.Destroy()
+				if !isRunning {
+					collectAfter(c, 2*window)
+				}
+				collectAfter(c, 0) // The restart empties the caches.
+				require.Equal(t, expected, readRecords(t, c, "log"))
+			})
+		})
+	}
+}
