@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestLogCommands(t *testing.T) {
@@ -195,7 +196,7 @@ func TestCommandsDivideWorkAtTheNodesLimits(t *testing.T) {
 }
 
 func TestMoveEndsIfTheControllerUndoesIt(t *testing.T) {
-	cluster := startClusterWithOptions(t, devcluster.Options{NodeCount: 4, Zones: []string{"a", "b", "c"}})
+	cluster := process.StartCluster(t, devcluster.Options{NodeCount: 4, Zones: []string{"a", "b", "c"}})
 	weir := commandRunner{t: t, servers: cluster.Addresses()}
 	weir.requireSuccess("node", "drain", "n4")
 	weir.requireSuccess("log", "create", "orders")

@@ -1,13 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // The tests of this package run the binary as users do, against real node processes.
@@ -24,29 +24,11 @@ const (
 	pollInterval   = 20 * time.Millisecond
 )
 
-var binaryPath string
+func TestMain(m *testing.M) { os.Exit(process.RunTests(m.Run)) }
 
-func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
-
-func startCluster(t *testing.T, nodeCount int, nodeArguments ...string) *devcluster.Cluster {
+func startCluster(t *testing.T, nodeCount int, nodeArguments ...string) *process.Cluster {
 	t.Helper()
-	return startClusterWithOptions(t, devcluster.Options{NodeCount: nodeCount, NodeArguments: nodeArguments})
-}
-
-func startClusterWithOptions(t *testing.T, options devcluster.Options) *devcluster.Cluster {
-	t.Helper()
-	options.Binary, options.Directory = binaryPath, t.TempDir()
-	cluster, err := devcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		for _, node := range cluster.Nodes {
-			if t.Failed() {
-				t.Logf("diagnostic log of %s:\n%s", node.Name, node.ReadLogTail())
-			}
-		}
-	})
-	return cluster
+	return process.StartCluster(t, devcluster.Options{NodeCount: nodeCount, NodeArguments: nodeArguments})
 }
 
 // commandRunner runs weir commands with WEIR_SERVERS set to servers.
@@ -64,14 +46,9 @@ func (r commandRunner) withStdin(stdin string) commandRunner {
 func (r commandRunner) run(arguments ...string) (stdout, stderr string, err error) {
 	ctx, cancel := context.WithTimeout(r.t.Context(), commandTimeout)
 	defer cancel()
-	var stdoutBuffer, stderrBuffer bytes.Buffer
-	command := exec.CommandContext(ctx, binaryPath, arguments...)
-	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(r.servers, ","))
-	command.Stdin = strings.NewReader(r.stdin)
-	command.Stdout = &stdoutBuffer
-	command.Stderr = &stderrBuffer
-	err = command.Run()
-	return stdoutBuffer.String(), stderrBuffer.String(), err
+	command := process.Command{Stdin: r.stdin, Environment: []string{"WEIR_SERVERS=" + strings.Join(r.servers, ",")}}
+	stdout, stderr, err = command.Run(ctx, arguments...)
+	return stdout, stderr, errors.Unwrap(err)
 }
 
 // requireSuccess returns the command's stdout.

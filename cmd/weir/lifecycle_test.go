@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // manifest is the documented content of cluster.json.
@@ -36,7 +38,7 @@ func startProcess(t *testing.T, arguments ...string) *exec.Cmd {
 func startDev(t *testing.T, directory string) (dev *exec.Cmd, nodes manifest, weir commandRunner) {
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
-	dev = startProcess(t, binaryPath, "dev", "--data-dir", directory, "--base-port", "0", "--backlog-limit-bytes",
+	dev = startProcess(t, process.BinaryPath, "dev", "--data-dir", directory, "--base-port", "0", "--backlog-limit-bytes",
 		"2MiB")
 	require.Eventually(t, func() bool {
 		content, err := os.ReadFile(manifestPath)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestNodeServesAndStopsWhateverTheStateOfItsStderr(t *testing.T) {
@@ -29,7 +31,7 @@ func TestNodeServesAndStopsWhateverTheStateOfItsStderr(t *testing.T) {
 			defer writer.Close()
 			breakPipe(t, reader, writer)
 			address, httpAddress := findFreeAddress(t), findFreeAddress(t)
-			node := exec.CommandContext(t.Context(), binaryPath, "serve", "--name", "n1", "--data-dir", t.TempDir(),
+			node := exec.CommandContext(t.Context(), process.BinaryPath, "serve", "--name", "n1", "--data-dir", t.TempDir(),
 				"--address", address, "--peer-address", findFreeAddress(t), "--http-address", httpAddress)
 			node.Stderr = writer
 			require.NoError(t, node.Start())

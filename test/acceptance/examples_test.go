@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestExamples(t *testing.T) {
@@ -44,7 +46,7 @@ cursor audit offset=2 lag=0
 			urls = append(urls, node.HTTPURL)
 		}
 		user := newRepositoryRunner(t, "examples/typescript", environment...)
-		user.requireSuccess(binaryPath, "log", "create", "payments", "refunds")
+		user.requireSuccess(process.BinaryPath, "log", "create", "payments", "refunds")
 		var faults sync.WaitGroup
 		defer faults.Wait()
 		faults.Go(func() {
@@ -64,21 +66,21 @@ cursor audit offset=2 lag=0
 		require.Equal(t, "published 1500 payments\n",
 			user.requireSuccess("npm", "--silent", "start", "payments", "1500"))
 		faults.Wait()
-		require.Equal(t, 1000, strings.Count(user.requireSuccess(binaryPath, "read", "refunds"), "\n"))
-		require.Equal(t, 1500, strings.Count(user.requireSuccess(binaryPath, "read", "payments"), "\n"))
+		require.Equal(t, 1000, strings.Count(user.requireSuccess(process.BinaryPath, "read", "refunds"), "\n"))
+		require.Equal(t, 1500, strings.Count(user.requireSuccess(process.BinaryPath, "read", "payments"), "\n"))
 	})
 	for _, isSecure := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isSecure=%t", isSecure), func(t *testing.T) {
 			_, environment := startCluster(t, isSecure)
 			admin := newRepositoryRunner(t, ".", environment...)
 			if isSecure {
-				token := admin.requireSuccess(binaryPath, "token", "create", "example",
+				token := admin.requireSuccess(process.BinaryPath, "token", "create", "example",
 					"--grant=append:payments.,read:payments.,cursor:payments.")
 				environment = append(environment, "WEIR_TOKEN="+strings.TrimSpace(token))
 			}
 			for _, example := range examples {
 				logName := "payments." + example.name
-				admin.requireSuccess(binaryPath, "log", "create", logName)
+				admin.requireSuccess(process.BinaryPath, "log", "create", logName)
 				user := newRepositoryRunner(t, ".", environment...)
 				arguments := append(example.command[1:], logName)
 				expectedPrefix := fmt.Sprintf("published %[1]s-1 offset=0 duplicate=false\npublished %[1]s-2 offset=1 duplicate=false\n"+
@@ -88,19 +90,19 @@ cursor audit offset=2 lag=0
 
 				require.NotContains(t, user.requireSuccess(example.command[0], arguments...), "duplicate=false",
 					"second run")
-				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(binaryPath, "read",
+				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(process.BinaryPath, "read",
 					logName))
 			}
 
-			admin.requireSuccess(binaryPath, "log", "create", "payments.ledger", "payments.transfers", "payments.alice", "payments.bob")
+			admin.requireSuccess(process.BinaryPath, "log", "create", "payments.ledger", "payments.transfers", "payments.alice", "payments.bob")
 			user := newRepositoryRunner(t, ".", environment...)
 			for range 2 {
 				user.requireSuccess("go", "run", "./examples/relay", "payments.go", "payments.ledger")
 				user.requireSuccess("go", "run", "./examples/transfer", "payments.transfers", "t1", "payments.alice", "payments.bob", "250")
 			}
-			require.Equal(t, strings.Repeat("{\"AMOUNT\":1250}\n", 2), admin.requireSuccess(binaryPath, "read", "payments.ledger"))
-			require.Equal(t, "-250\n", admin.requireSuccess(binaryPath, "read", "payments.alice"))
-			require.Equal(t, "250\n", admin.requireSuccess(binaryPath, "read", "payments.bob"))
+			require.Equal(t, strings.Repeat("{\"AMOUNT\":1250}\n", 2), admin.requireSuccess(process.BinaryPath, "read", "payments.ledger"))
+			require.Equal(t, "-250\n", admin.requireSuccess(process.BinaryPath, "read", "payments.alice"))
+			require.Equal(t, "250\n", admin.requireSuccess(process.BinaryPath, "read", "payments.bob"))
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // kafkaRunner runs Kafka clients in the directory kafka, with SASL_SSL and a token for the logs that start with
@@ -28,7 +29,7 @@ type kafkaRunner struct {
 }
 
 func startKafkaCluster(t *testing.T) kafkaRunner {
-	options := devcluster.Options{Binary: binaryPath, NodeCount: 3, Secure: true, Kafka: true}
+	options := devcluster.Options{Binary: process.BinaryPath, NodeCount: 3, Secure: true, Kafka: true}
 	cluster, environment := startClusterOf(t, options)
 	brokers := cluster.KafkaAddresses()
 	directory := t.TempDir()
@@ -42,7 +43,7 @@ func startKafkaCluster(t *testing.T) kafkaRunner {
 	}
 	r.requireSuccess("mvn", "-q", "-f", "../../../bench/peers/kafka", "dependency:copy-dependencies",
 		"-DoutputDirectory="+directory)
-	token := strings.TrimSpace(r.requireSuccess(binaryPath, "token", "create", "kafka", "--grant=admin:payments"))
+	token := strings.TrimSpace(r.requireSuccess(process.BinaryPath, "token", "create", "kafka", "--grant=admin:payments"))
 	r.environment = append(r.environment, "WEIR_TOKEN="+token, "BROKERS="+r.brokers, "JAVA_PROPERTIES="+r.propertiesPath,
 		"JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "PYTHONDONTWRITEBYTECODE=1")
 	require.NoError(t, os.WriteFile(r.propertiesPath, fmt.Appendf(nil, `bootstrap.servers=%s
@@ -69,7 +70,7 @@ func (r kafkaRunner) requireRoundTrip(command []string, topic, valuePrefix strin
 func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 	runner := startKafkaCluster(t)
 	// All clients but Java get only the rights that they need.
-	token := runner.requireSuccess("env", "WEIR_TOKEN=", binaryPath, "token", "create", "service",
+	token := runner.requireSuccess("env", "WEIR_TOKEN=", process.BinaryPath, "token", "create", "service",
 		"--grant=append:payments.,read:payments.,cursor:payments.")
 	runner.environment = append(runner.environment, "WEIR_TOKEN="+strings.TrimSpace(token))
 	pythonDirectory := t.TempDir()
@@ -87,7 +88,7 @@ func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 			runner.runAdminTool("TopicCommand", "--create", "--topic", topic, "--partitions=3")
 			runner.requireRoundTrip(command, topic, "first-")
 			runner.requireRoundTrip(command, topic, "second-")
-			require.Regexp(t, `ledger +[1-9]\d* +0\n`, runner.requireSuccess(binaryPath, "cursor", "list", topic+"-2"))
+			require.Regexp(t, `ledger +[1-9]\d* +0\n`, runner.requireSuccess(process.BinaryPath, "cursor", "list", topic+"-2"))
 			runner.requireRoundTrip(slices.Concat([]string{"env", "CODEC=gzip"}, command), topic, strings.Repeat("compressed-", 50))
 		})
 	}
@@ -95,7 +96,7 @@ func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 
 func TestKafkaClientsStopAtAbsentFeatures(t *testing.T) {
 	runner := startKafkaCluster(t)
-	runner.requireSuccess(binaryPath, "log", "create", "payments")
+	runner.requireSuccess(process.BinaryPath, "log", "create", "payments")
 	pythonDirectory := t.TempDir()
 	runner.requireSuccess("python3", "-m", "pip", "install", "--target", pythonDirectory, "-r", "requirements.txt")
 	runner.requireSuccess("npm", "ci")
@@ -116,7 +117,7 @@ func TestKafkaClientsStopAtAbsentFeatures(t *testing.T) {
 
 func TestLibrdkafkaCompression(t *testing.T) {
 	runner := startKafkaCluster(t)
-	runner.requireSuccess(binaryPath, "log", "create", "payments")
+	runner.requireSuccess(process.BinaryPath, "log", "create", "payments")
 	for _, codec := range []string{"gzip", "snappy", "lz4", "zstd"} {
 		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec,
 			100))
@@ -131,8 +132,8 @@ func TestResolvedKafkaJSSendToAnAddedPartitionIsStored(t *testing.T) {
 	runner.runAdminTool("TopicCommand", "--create", "--topic=payments", "--partitions=2")
 	outcome := strings.TrimSpace(runner.requireSuccess("timeout", "120", "node", "added_partition.js"))
 	require.Contains(t, []string{"resolved", "rejected"}, outcome)
-	require.Contains(t, runner.requireSuccess(binaryPath, "read", "payments-0"), "payment")
-	stored := runner.requireSuccess(binaryPath, "read", "payments-2")
+	require.Contains(t, runner.requireSuccess(process.BinaryPath, "read", "payments-0"), "payment")
+	stored := runner.requireSuccess(process.BinaryPath, "read", "payments-2")
 	knownbug.ExpectFailure(t, "empty-send", func(t require.TestingT) {
 		if outcome == "resolved" {
 			require.Contains(t, stored, "payment")

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // runTool runs a class of org.apache.kafka.tools with input on its stdin.
@@ -64,27 +66,27 @@ func TestKafkaConsumerGroupTool(t *testing.T) {
 	runGroupTool := func(arguments ...string) string {
 		return runner.runAdminTool("consumer.group.ConsumerGroupCommand", arguments...)
 	}
-	runner.requireSuccess(binaryPath, "log", "create", "payments")
+	runner.requireSuccess(process.BinaryPath, "log", "create", "payments")
 	runner.requireRoundTrip([]string{"./client.sh"}, "payments", "value-")
 	require.Equal(t, "ledger\n", runGroupTool("--list"))
 	require.Regexp(t, `ledger +payments +0 +30 +30 +0 `, runGroupTool("--describe", "--group=ledger"))
 	require.Regexp(t, `Empty +0`, runGroupTool("--describe", "--group=ledger", "--state"))
 
 	runGroupTool("--delete-offsets", "--group=ledger", "--topic=payments")
-	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
+	require.NotContains(t, runner.requireSuccess(process.BinaryPath, "cursor", "list", "payments"), "ledger")
 	runGroupTool("--reset-offsets", "--group=ledger", "--topic=payments", "--to-offset=7", "--execute")
-	require.Equal(t, "7\n", runner.requireSuccess(binaryPath, "cursor", "get", "payments", "ledger"))
-	runner.requireSuccess(binaryPath, "cursor", "set", "payments", "ledger", "9")
+	require.Equal(t, "7\n", runner.requireSuccess(process.BinaryPath, "cursor", "get", "payments", "ledger"))
+	runner.requireSuccess(process.BinaryPath, "cursor", "set", "payments", "ledger", "9")
 	require.Regexp(t, `ledger +payments +0 +9 +30 +21 `, runGroupTool("--describe", "--all-groups"))
 
 	runGroupTool("--delete", "--group=ledger")
 	require.Empty(t, runGroupTool("--list"))
-	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
+	require.NotContains(t, runner.requireSuccess(process.BinaryPath, "cursor", "list", "payments"), "ledger")
 }
 
 func TestKafkaStreamsEmitsEachBackfilledWindowOnce(t *testing.T) {
 	runner := startKafkaCluster(t)
-	runner.requireSuccess(binaryPath, "log", "create", "payments.events", "payments.windows")
+	runner.requireSuccess(process.BinaryPath, "log", "create", "payments.events", "payments.windows")
 	directory := t.TempDir()
 	runner.requireSuccess("mvn", "-q", "-f", "streams-pom.xml", "dependency:copy-dependencies", "-DoutputDirectory="+directory)
 	output := runner.requireSuccess("timeout", "120", "java", "-cp", directory+"/*", "StreamsWindows.java", t.TempDir())

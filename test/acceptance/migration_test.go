@@ -18,6 +18,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/migrate"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
@@ -37,7 +38,7 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 func requireRefusedStart(t *testing.T, arguments []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, binaryPath, arguments...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, process.BinaryPath, arguments...).CombinedOutput()
 	require.NoError(t, ctx.Err(), "%s", output)
 	require.Error(t, err)
 	require.Contains(t, string(output), migrate.ErrOlderRelease.Error())
@@ -51,7 +52,6 @@ func TestOlderClusterStopsForItsUpgrade(t *testing.T) {
 
 func checkMigration(t *testing.T, releasedBinary string) {
 	c := startMixedCluster(t, releasedBinary, 3)
-	logNodesAfterFailure(t, c.Cluster)
 	first, last := c.Nodes[0], c.Nodes[2]
 
 	// Neither a member nor a new node starts beside the older release, and neither changes anything.
@@ -70,7 +70,7 @@ func checkMigration(t *testing.T, releasedBinary string) {
 	for _, node := range c.Nodes[:2] {
 		node.Stop()
 		newRepositoryRunner(t, ".").requireSuccess("chmod", "-R", "g+rw", node.DataDirectory)
-		node.Command[0] = binaryPath
+		node.Command[0] = process.BinaryPath
 		node.Command = append(node.Command, "--trust-v0.1-directory")
 	}
 	c.startNodes(c.Nodes[:2]...)
@@ -94,7 +94,7 @@ func checkMigration(t *testing.T, releasedBinary string) {
 	}
 
 	last.Stop()
-	last.Command[0] = binaryPath
+	last.Command[0] = process.BinaryPath
 	c.startNodes(last)
 	waitUntilHealthy(t, c.client, ids.MaxClusterVersion)
 	c.appendRecord()

@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // mixedCluster has three nodes and one log. The first nodes run a released version.
@@ -35,10 +36,10 @@ func startMixedCluster(t *testing.T, releasedBinary string, releasedCount int) *
 	t.Cleanup(func() { _ = publisher.Close() })
 	c := &mixedCluster{Cluster: cluster, t: t, client: publisher}
 	// The last node is upgraded. One of v0.3.0 fails a verification during its backoff toward a node that has just returned.
-	c.verify = func() { runner.requireSuccess(binaryPath, "verify", "--servers", cluster.Addresses()[2]) }
+	c.verify = func() { runner.requireSuccess(process.BinaryPath, "verify", "--servers", cluster.Addresses()[2]) }
 	for _, node := range cluster.Nodes[releasedCount:] {
 		node.Stop()
-		node.Command[0] = binaryPath
+		node.Command[0] = process.BinaryPath
 		c.startNodes(node)
 	}
 	c.appendRecord()
@@ -134,7 +135,7 @@ func TestFlagsThatAReleasedNodeWouldIgnoreAreRefused(t *testing.T) {
 		for _, arguments := range []string{
 			"log create refunds --protected", "log update payments --protected", "token create brief --grant read --expires-in 1h",
 		} {
-			command := exec.CommandContext(t.Context(), binaryPath, strings.Fields(arguments)...)
+			command := exec.CommandContext(t.Context(), process.BinaryPath, strings.Fields(arguments)...)
 			command.Args = append(command.Args, "--servers", node.Address, "--ca-cert", c.AuthorityPath, "--token-file", c.TokenPath)
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "%s through %s: %s", arguments, node.Name, output)

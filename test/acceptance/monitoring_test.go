@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestAlertRules(t *testing.T) {
@@ -59,7 +61,7 @@ func TestStatusPage(t *testing.T) {
 	require.NoError(t, err)
 	plainCluster, _ := startCluster(t, false, "--fault-injection", "--backlog-limit-bytes=2MiB")
 	secureCluster, _ := startCluster(t, true)
-	runner := newRepositoryRunner(t, "test/acceptance/browser", "CHROMIUM_PATH="+chromiumPath, "BINARY_PATH="+binaryPath,
+	runner := newRepositoryRunner(t, "test/acceptance/browser", "CHROMIUM_PATH="+chromiumPath, "BINARY_PATH="+process.BinaryPath,
 		"PLAIN_MANIFEST_PATH="+plainCluster.ManifestPath(), "SECURE_MANIFEST_PATH="+secureCluster.ManifestPath())
 	runner.requireSuccess("npm", "ci")
 	t.Log(runner.requireSuccess("npm", "test"))

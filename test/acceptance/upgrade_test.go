@@ -31,6 +31,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
 	"github.com/saltmarsh/weir/internal/sys/timer"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // formerCommit is v0.3.0, the release from which a cluster is upgraded one node at a time.
@@ -141,7 +142,6 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	releasedBinary := buildCommit(t, formerCommit)
 	cluster, environment := startClusterOf(t,
 		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: true})
-	logNodesAfterFailure(t, cluster)
 	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 	require.NoError(t, err)
 	defer operator.Close()
@@ -177,18 +177,18 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 		// also serves unary calls, which are not retried, while no node stops.
 		requireNoUnaryMiss := startBench(t, releasedBinary, environment, "--protocol", "grpc", "--duration", "2s", "--rate", "100",
 			"--verify=false")
-		startBench(t, binaryPath, environment, "--log-prefix", "new-", "--logs", "5", "--duration", "2s", "--rate", "100")()
+		startBench(t, process.BinaryPath, environment, "--log-prefix", "new-", "--logs", "5", "--duration", "2s", "--rate", "100")()
 		requireNoUnaryMiss()
-		replaceBinary(t, node, binaryPath)
+		replaceBinary(t, node, process.BinaryPath)
 		// Until the rise, a node can return to the former release.
 		if index == 2 {
-			checkCluster(binaryPath, ids.ClusterVersion3)
+			checkCluster(process.BinaryPath, ids.ClusterVersion3)
 			replaceBinary(t, cluster.Nodes[0], releasedBinary)
 			checkCluster(releasedBinary, ids.ClusterVersion3)
-			replaceBinary(t, cluster.Nodes[0], binaryPath)
+			replaceBinary(t, cluster.Nodes[0], process.BinaryPath)
 		}
 	}
-	checkCluster(binaryPath, ids.MaxClusterVersion)
+	checkCluster(process.BinaryPath, ids.MaxClusterVersion)
 	t.Logf("the cluster version had risen after %v", time.Since(startTime))
 	require.Less(t, time.Since(startTime), loadDuration-minLoadAfterRise, "the load ends too soon after the upgrade")
 	requireNoMiss()
@@ -204,7 +204,7 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 		}, 2*time.Minute, time.Second)
 	}
 	for _, log := range listUserLogs(t, operator) {
-		valuesByLog[log] = runner.requireSuccess(binaryPath, "read", log)
+		valuesByLog[log] = runner.requireSuccess(process.BinaryPath, "read", log)
 	}
 	for _, node := range cluster.Nodes {
 		node.Kill()
@@ -212,7 +212,7 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Start())
 	}
-	checkCluster(binaryPath, ids.MaxClusterVersion)
+	checkCluster(process.BinaryPath, ids.MaxClusterVersion)
 }
 
 func replaceBinary(t *testing.T, node *devcluster.Node, binary string) {
@@ -241,14 +241,4 @@ func listUserLogs(t *testing.T, operator *client.Client) (names []string) {
 		}
 	}
 	return names
-}
-
-func logNodesAfterFailure(t *testing.T, cluster *devcluster.Cluster) {
-	t.Cleanup(func() {
-		for _, node := range cluster.Nodes {
-			if t.Failed() {
-				t.Logf("diagnostic log of %s:\n%s", node.Name, node.ReadLogTail())
-			}
-		}
-	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 const (
@@ -25,10 +26,8 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-var binaryPath string
-
 // TestMain takes no lock of package machine, because these tests run one nearly idle cluster at a time for minutes.
-func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
+func TestMain(m *testing.M) { os.Exit(process.RunTests(m.Run)) }
 
 // testCluster is a running cluster and a client of it.
 type testCluster struct {
@@ -47,24 +46,12 @@ func startCluster(t *testing.T, directory string) *testCluster {
 		require.NoError(t, err)
 	})
 	t.Cleanup(func() { _ = portLock.Close() })
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: directory, NodeCount: 3, BasePort: basePort,
+	cluster := process.StartCluster(t, devcluster.Options{
+		Directory: directory, NodeCount: 3, BasePort: basePort,
 		// The low backlog limit causes checkpoints, and keeps the WAL small.
 		NodeArguments: []string{"--fault-injection", "--backlog-limit-bytes=2MiB"},
 	})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		for _, node := range cluster.Nodes {
-			if t.Failed() {
-				t.Logf("diagnostic log of %s:\n%s", node.Name, node.ReadLogTail())
-			}
-		}
-	})
-	connected, err := client.New(cluster.Addresses(), client.WithCompression(false), client.WithAppendTimeout(waitTimeout),
-		client.WithRequestTimeout(waitTimeout))
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = connected.Close() })
+	connected := cluster.NewClient(client.WithCompression(false), client.WithAppendTimeout(waitTimeout), client.WithRequestTimeout(waitTimeout))
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
 	return &testCluster{Client: connected, t: t, ctx: ctx, nodes: cluster.Nodes}

@@ -13,16 +13,13 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestMetrics(t *testing.T) {
 	binaryPath, err := devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, Secure: true,
-	})
-	require.NoError(t, err)
-	defer cluster.Stop()
+	cluster := process.StartCluster(t, devcluster.Options{Binary: binaryPath, NodeCount: 1, Secure: true})
 	fetchMetrics := func() string {
 		metrics, err := cluster.Nodes[0].FetchHTTP(t.Context(), "/metrics")
 		require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // The command uses the Go client, with the option that the documentation recommends.
@@ -21,7 +22,7 @@ func TestRunningClientFollowsAChangeOfTheCA(t *testing.T) {
 	cluster := startCluster(t, devcluster.Options{NodeCount: 1, Secure: true})
 	node := cluster.Nodes[0]
 	cluster.createLogs(node, nil, "payments")
-	follower := exec.CommandContext(cluster.newAdminContext(callTimeout/2), binaryPath, "read", "payments", "--follow",
+	follower := exec.CommandContext(cluster.newAdminContext(callTimeout/2), process.BinaryPath, "read", "payments", "--follow",
 		"--servers", node.Address, "--ca-cert", cluster.AuthorityPath, "--token-file", cluster.TokenPath)
 	output, err := follower.StdoutPipe()
 	require.NoError(t, err)

@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/saltmarsh/weir/test/process"
 )
 
 const (
@@ -106,7 +108,7 @@ type consumerProcess struct {
 
 func (o *consumerOutputs) startConsumerProcess(t *testing.T, brokers []string) *consumerProcess {
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestRunConsumerProcess$")
-	command.Env = append(os.Environ(), "WEIR_BINARY="+binaryPath, brokersVariable+"="+strings.Join(brokers, ","))
+	command.Env = append(os.Environ(), "WEIR_BINARY="+process.BinaryPath, brokersVariable+"="+strings.Join(brokers, ","))
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	require.NoError(t, err)

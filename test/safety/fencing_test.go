@@ -19,6 +19,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // switchSides stops the nodes of stopped, and then starts those of started.
@@ -38,7 +39,7 @@ func (c *testCluster) switchSides(stopped, started []*devcluster.Node) {
 }
 
 func (c *testCluster) runCommandAt(node *devcluster.Node, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(c.newAdminContext(callTimeout), binaryPath,
+	command := exec.CommandContext(c.newAdminContext(callTimeout), process.BinaryPath,
 		append(arguments, "--servers", node.Address)...)
 	command.Stderr = c.t.Output()
 	return command.Output()

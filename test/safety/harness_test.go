@@ -22,12 +22,11 @@ import (
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
 	"github.com/saltmarsh/weir/test/machine"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // callTimeout limits a call that is expected to succeed.
 const callTimeout = time.Minute
-
-var binaryPath = os.Getenv("WEIR_BINARY")
 
 // maxParallelTests is the default of -parallel. Each test runs several processes, beside the other packages.
 const maxParallelTests = 6
@@ -36,33 +35,18 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.NumCPU(), maxParallelTests))); err != nil {
 		panic(err)
 	}
-	if binaryPath != "" {
-		os.Exit(m.Run())
-	}
-	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
+	os.Exit(machine.RunShared(func() int { return process.RunTests(m.Run) }))
 }
 
-// testCluster is a cluster of node processes that ends with its test.
+// testCluster adds gRPC calls to one node.
 type testCluster struct {
-	*devcluster.Cluster
+	*process.Cluster
 	t *testing.T
 }
 
 func startCluster(t *testing.T, options devcluster.Options) *testCluster {
 	t.Helper()
-	options.Binary = binaryPath
-	options.Directory = t.TempDir()
-	cluster, err := devcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		if t.Failed() {
-			for _, node := range cluster.Nodes {
-				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail())
-			}
-		}
-	})
-	return &testCluster{Cluster: cluster, t: t}
+	return &testCluster{Cluster: process.StartCluster(t, options), t: t}
 }
 
 // dialNode returns a connection that uses gRPC's standard codec.
@@ -93,11 +77,7 @@ func (c *testCluster) dialLogService(node *devcluster.Node) weirv1.LogServiceCli
 func (c *testCluster) newClient(options ...client.Option) *client.Client {
 	c.t.Helper()
 	// Tests fill disks and limits with repeated bytes.
-	defaults := append(c.ClientOptions(), client.WithCompression(false))
-	weirClient, err := client.New(c.Addresses(), append(defaults, options...)...)
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = weirClient.Close() })
-	return weirClient
+	return c.NewClient(append([]client.Option{client.WithCompression(false)}, options...)...)
 }
 
 // newTokenContext returns a context whose calls carry token, unless it is empty.

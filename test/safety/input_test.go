@@ -23,6 +23,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 // sendHTTP sends a request to the first node.
@@ -45,7 +46,7 @@ func (c *testCluster) sendHTTP(method, path, body string, header http.Header) (s
 func (c *testCluster) runCommand(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command := exec.CommandContext(ctx, process.BinaryPath, arguments...)
 	command.Dir = c.t.TempDir()
 	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(c.Addresses(), ","))
 	output, err := command.CombinedOutput()

@@ -9,12 +9,13 @@ import (
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestBenchVerifiesThroughKafkaListener(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Kafka: true, Secure: true})
-	output, err := exec.CommandContext(t.Context(), binaryPath, "bench", "--protocol=kafka", "--json", "--verify",
+	output, err := exec.CommandContext(t.Context(), process.BinaryPath, "bench", "--protocol=kafka", "--json", "--verify",
 		"--servers", cluster.Nodes[0].KafkaAddress, "--ca-cert", cluster.AuthorityPath, "--token-file", cluster.TokenPath,
 		"--logs=6", "--rate=200", "--duration=1s", "--deadline=30s", "--keys=5", "--publisher-clients=3").Output()
 	require.NoError(t, err)

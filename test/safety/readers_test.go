@@ -10,6 +10,7 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 func TestOffsetBeyondTheEndIsOutOfRange(t *testing.T) {
@@ -38,7 +39,7 @@ func TestOffsetBeyondTheEndIsOutOfRange(t *testing.T) {
 		_, err = node.FetchHTTP(t.Context(), "/v1/logs/payments/records?from=2")
 		assert.ErrorContains(t, err, "400", "node=%s", node.Name)
 	}
-	output, err := exec.CommandContext(cluster.newAdminContext(timeout), binaryPath,
+	output, err := exec.CommandContext(cluster.newAdminContext(timeout), process.BinaryPath,
 		"read", "payments", "--from", "2", "--follow", "--servers", cluster.Nodes[0].Address).CombinedOutput()
 	require.Error(t, err)
 	assert.Contains(t, string(output), "offset=2 is beyond the end of the log")

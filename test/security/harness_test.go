@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -27,6 +26,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
 	"github.com/saltmarsh/weir/test/machine"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 const (
@@ -34,15 +34,13 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-var binaryPath string
-
 func TestMain(m *testing.M) {
-	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
+	os.Exit(machine.RunShared(func() int { return process.RunTests(m.Run) }))
 }
 
 // fixture is a secured cluster. At the end of the test it checks that no secret was logged or stored.
 type fixture struct {
-	*devcluster.Cluster
+	*process.Cluster
 	t          *testing.T
 	ctx        context.Context
 	adminToken string
@@ -62,11 +60,9 @@ func startFixture(t *testing.T, nodeCount int) *fixture {
 func startFixtureIn(t *testing.T, directory string, nodeCount int) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	cluster, err := devcluster.Start(ctx, devcluster.Options{
-		Binary: binaryPath, Directory: directory, NodeCount: nodeCount, Secure: true,
-		NodeArguments: []string{"--log-level=debug", "--fault-injection"},
+	cluster := process.StartCluster(t, devcluster.Options{
+		Directory: directory, NodeCount: nodeCount, Secure: true, NodeArguments: []string{"--log-level=debug", "--fault-injection"},
 	})
-	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t, ctx: ctx}
 	t.Cleanup(func() {
 		cluster.Stop()
@@ -108,11 +104,9 @@ func (f *fixture) requireNoStoredSecret() {
 
 // runCommand runs weir against the cluster with token in the environment, and returns stdout and stderr.
 func (f *fixture) runCommand(token string, arguments ...string) (string, error) {
-	command := exec.CommandContext(f.ctx, binaryPath, arguments...)
-	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(f.Addresses(), ","),
-		"WEIR_CA_CERT="+f.AuthorityPath, "WEIR_TOKEN="+token)
-	output, err := command.CombinedOutput()
-	return strings.TrimSpace(string(output)), err
+	command := process.Command{Environment: append(f.ListEnvironment(), "WEIR_TOKEN_FILE=", "WEIR_TOKEN="+token)}
+	stdout, stderr, err := command.Run(f.ctx, arguments...)
+	return strings.TrimSpace(stdout + stderr), err
 }
 
 func (f *fixture) runAdminCommand(arguments ...string) string {
@@ -173,11 +167,7 @@ func (f *fixture) dialGRPC(node *devcluster.Node, caller credential) (*grpc.Clie
 }
 
 func (f *fixture) connectClient(caller credential) *client.Client {
-	connected, err := client.New(f.Addresses(),
-		append(f.ClientOptions(), client.WithToken(caller.token), client.WithAppendTimeout(testTimeout))...)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { _ = connected.Close() })
-	return connected
+	return f.NewClient(client.WithToken(caller.token), client.WithAppendTimeout(testTimeout))
 }
 
 func (f *fixture) sendHTTP(

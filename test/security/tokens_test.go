@@ -13,6 +13,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/process"
 )
 
 const appendBody = `{"records": [{"value": "YQ=="}]}`
@@ -183,10 +184,7 @@ func TestTokenCommands(t *testing.T) {
 func TestExistingClusterCanBeSecured(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	plain, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: directory, NodeCount: 3,
-	})
-	require.NoError(t, err)
+	plain := process.StartCluster(t, devcluster.Options{Directory: directory, NodeCount: 3})
 	output, err := (&fixture{Cluster: plain, ctx: t.Context()}).runCommand("", "log", "create", "pay.in")
 	plain.Stop()
 	require.NoError(t, err, output)

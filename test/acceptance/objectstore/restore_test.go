@@ -3,11 +3,9 @@
 package objectstore
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -21,17 +19,16 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/process"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
 const storeURL = "s3://" + storetest.Bucket + "/restore"
 
-var binaryPath string
-
-func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
+func TestMain(m *testing.M) { os.Exit(process.RunTests(m.Run)) }
 
 type processCluster struct {
-	*devcluster.Cluster
+	*process.Cluster
 	client *client.Client
 	t      *testing.T
 }
@@ -40,29 +37,18 @@ func startCluster(t *testing.T, endpoint, secretKey, keyFile string) *processClu
 	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
 	t.Setenv("AWS_SESSION_TOKEN", "")
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, NodeArguments: []string{
+	cluster := process.StartCluster(t, devcluster.Options{
+		NodeCount: 3, NodeArguments: []string{
 			"--object-store=" + storeURL, "--object-store-endpoint=" + endpoint, "--object-store-key-file=" + keyFile, "--segment-bytes=1MiB",
 		},
 	})
-	require.NoError(t, err)
-	t.Cleanup(cluster.Stop)
-	clusterClient, err := client.New(cluster.Addresses())
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, clusterClient.Close()) })
-	return &processCluster{Cluster: cluster, client: clusterClient, t: t}
+	return &processCluster{Cluster: cluster, client: cluster.NewClient(), t: t}
 }
 
 // runCommand returns stdout, or an error with stderr.
 func (c *processCluster) runCommand(arguments ...string) (string, error) {
-	command := exec.CommandContext(c.t.Context(), binaryPath, append(arguments, "--servers="+strings.Join(c.Addresses(), ","))...)
-	var stderr bytes.Buffer
-	command.Stderr = &stderr
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("weir %v: %w: %s%s", arguments, err, output, stderr.Bytes())
-	}
-	return string(output), err
+	stdout, _, err := process.Command{Environment: c.ListEnvironment()}.Run(c.t.Context(), arguments...)
+	return stdout, err
 }
 
 func (c *processCluster) requireCommand(arguments ...string) string {
