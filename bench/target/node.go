@@ -52,7 +52,7 @@ func (s *scenario) runNode(ctx context.Context, index int) error {
 		return err
 	}
 	<-ctx.Done()
-	return <-sampled
+	return errors.Join(kill(), <-sampled)
 }
 
 // stopRunningNode fails if node has exited by itself.

@@ -52,7 +52,7 @@ func (s *scenario) printReport(context.Context) error {
 	}
 	fmt.Printf("restore: appends resume after %.1f s; the last %.1f s are lost; %d sampled records are unchanged\n",
 		observed.Restore.ResumeTime.Seconds(), observed.Restore.MaxLossAge.Seconds(), observed.Restore.CheckedCount)
-	return err
+	return errors.Join(err, observed.Restore.checkPromises())
 }
 
 func (s *scenario) printPhases(load *loadgen.Result, usages [][]nodeUsage) error {

@@ -20,6 +20,8 @@ const (
 	probeCount    = 100
 	probeInterval = 100 * time.Millisecond
 	pageRecords   = 10_000
+	// maxLossAge is the promise of docs/guarantees.md for a lost cluster.
+	maxLossAge = 10 * time.Second
 )
 
 // restoreResult compares a sample of the active logs before the cluster's destruction and after its restore.
@@ -30,6 +32,17 @@ type restoreResult struct {
 	MaxLossAge time.Duration
 	// CheckedCount counts the records of the verified load in the sampled logs, which are all unchanged.
 	CheckedCount uint64
+}
+
+// checkPromises fails if the restore has lost too much, or if no record was compared.
+func (r *restoreResult) checkPromises() error {
+	if r.MaxLossAge > maxLossAge {
+		return fmt.Errorf("the restore has lost the last %v, expected at most %v", r.MaxLossAge, maxLossAge)
+	}
+	if r.CheckedCount == 0 {
+		return errors.New("the sampled logs have no record of the verified load")
+	}
+	return nil
 }
 
 // probe writes to one sampled log during the final load.

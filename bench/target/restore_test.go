@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +54,10 @@ func TestRestoreCheckDetectsEachFault(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRestoreMustLoseAtMostTenSecondsAndCompareRecords(t *testing.T) {
+	require.NoError(t, (&restoreResult{MaxLossAge: 10 * time.Second, CheckedCount: 1}).checkPromises())
+	require.ErrorContains(t, (&restoreResult{MaxLossAge: 11 * time.Second, CheckedCount: 1}).checkPromises(), "lost the last 11s")
+	require.ErrorContains(t, (&restoreResult{}).checkPromises(), "no record")
 }
