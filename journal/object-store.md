@@ -135,7 +135,7 @@ Every byte of an envelope is flipped, and it is truncated at every length. Each 
 
 - Load the credentials and region. The package takes an `aws.CredentialsProvider`, and does not depend on the SDK's `config` module, whose default chain can query a
   metadata address. Handle `--object-store none` before `ParseLocation`.
-- Use `Access=Create` and `CreateIdentity` only while the catalog records no identity, and `ReadWrite` with `CheckIdentity` afterwards. Open a restore's source `ReadOnly`.
+- Use `Access=Create` and `CreateIdentity` only while the catalog records no identity, and `ReadWrite` with `ReadIdentity` afterwards. Open a restore's source `ReadOnly`.
 - Run `Probe` in the background, and upload and evict nothing before it has passed. Delete old objects below `probe/`.
 - Define the key file, and check a node's key against the cluster's key ID before its first upload. Give every node a new key before any node makes it current.
 - Add the envelope's and the identity's versions to `docs/formats.md`.
@@ -149,8 +149,8 @@ Every byte of an envelope is flipped, and it is truncated at every length. Each 
 
 **Eviction and deletion**
 
-- A copy of a store has the same identity. So before an eviction, call `CheckIdentity` and `Object.Compare` with the local bytes; `Stat` proves too little.
-- Confirm an `ErrNotFound` with `CheckIdentity` before reporting a loss. Never delete because a listing lacks something.
+- A copy of a store has the same identity. So before an eviction, call `ReadIdentity` and `Object.Compare` with the local bytes; `Stat` proves too little.
+- Confirm an `ErrNotFound` with `ReadIdentity` before reporting a loss. Never delete because a listing lacks something.
 - A directory store keeps empty directories, reads a whole directory for each page, and removes abandoned temporary files only in `Open`. Keep directories few and below some
   10,000 entries. Its operations cannot be interrupted, so a hung mount must not block anything else.
 

@@ -9,7 +9,7 @@
 //
 // # Call order
 //
-// ParseLocation, Open, then CreateIdentity (once per cluster) or CheckIdentity, then Probe. Open sends no request. A
+// ParseLocation, Open, then CreateIdentity (once per cluster) or ReadIdentity, then Probe. Open sends no request. A
 // Store is safe for concurrent use.
 //
 // Both implementations keep an object at objects/NAME below their location, so a copy of one is a valid other.

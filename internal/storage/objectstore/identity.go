@@ -74,20 +74,6 @@ func CreateIdentity(ctx context.Context, store Store) (Identity, error) {
 	return identity, nil
 }
 
-// CheckIdentity returns nil if store has the expected identity, and ErrWrongStore if it has another or none.
-func CheckIdentity(ctx context.Context, store Store, expected Identity) error {
-	actual, err := ReadIdentity(ctx, store)
-	switch {
-	case errors.Is(err, ErrNotFound):
-		return fmt.Errorf("%w: it has no identity, expected %s", ErrWrongStore, expected)
-	case err != nil:
-		return err
-	case actual != expected:
-		return fmt.Errorf("%w: it has the identity %s, expected %s", ErrWrongStore, actual, expected)
-	}
-	return nil
-}
-
 func putText(ctx context.Context, store Store, name, text string) error {
 	return store.Put(ctx, name, io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))))
 }

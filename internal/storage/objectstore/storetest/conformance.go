@@ -212,7 +212,6 @@ func checkCounts(t *testing.T, store objectstore.Store) {
 func checkIdentity(t *testing.T, store objectstore.Store) {
 	_, err := objectstore.ReadIdentity(t.Context(), store)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
-	require.ErrorIs(t, objectstore.CheckIdentity(t.Context(), store, objectstore.Identity{}), objectstore.ErrWrongStore)
 	var identities [3]objectstore.Identity
 	var creators sync.WaitGroup
 	for index := range identities {
@@ -227,8 +226,9 @@ func checkIdentity(t *testing.T, store objectstore.Store) {
 	require.NoError(t, err)
 	require.NotZero(t, expected)
 	require.Equal(t, [3]objectstore.Identity{expected, expected, expected}, identities)
-	require.NoError(t, objectstore.CheckIdentity(t.Context(), store, expected))
-	require.ErrorIs(t, objectstore.CheckIdentity(t.Context(), store, objectstore.Identity{1}), objectstore.ErrWrongStore)
+	actual, err := objectstore.ReadIdentity(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func checkProbe(t *testing.T, store objectstore.Store) {

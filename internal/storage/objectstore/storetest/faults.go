@@ -75,9 +75,9 @@ func checkOutage(t *testing.T, proxy *Proxy, store objectstore.Store, fault Faul
 	}
 	require.EqualValues(t, 5*5, proxy.RequestCount())
 	RequireUnknown(t, objectstore.Probe(t.Context(), store))
-	err := objectstore.CheckIdentity(t.Context(), store, objectstore.Identity{})
+	_, err := objectstore.ReadIdentity(t.Context(), store)
 	RequireUnknown(t, err)
-	require.NotErrorIs(t, err, objectstore.ErrWrongStore)
+	require.NotErrorIs(t, err, objectstore.ErrNotFound)
 	RequireUnknown(t, store.Put(t.Context(), "a", NewContent("content")))
 	proxy.SetDefaultFault(Forward)
 	require.NoError(t, store.Put(t.Context(), "a", NewContent("content")))
