@@ -141,3 +141,6 @@ Leases cost 43,000 PUTs a month for 60 nodes. They also keep the objects of an a
 A replica that is unreachable when its move ends, and a store that a new replica inherits, are still removed without a check of their own.
 
 The seeded checks of H1 and H3 had accepted a missing range whose first record was uploaded. They now examine its first record that is not.
+
+`bench/history` replaces the runs that split segment files, which a manifest no longer allows. On two shared cores it had no miss and a p99 of at most 20 ms. With 28,000 segments on a disk, a restart took 0.44 s and a cold lookup 0.88 s.
+With 256,000 on a tmpfs they took 1.98 s and 5.15 s, so that run failed its limit of 5 s. Each ran once.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"net/http"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -155,5 +156,54 @@ func TestBlockLevelCopyCausesNoDeletionInItsOriginal(t *testing.T) {
 				require.Equal(t, expected, readRecords(t, c, "log"))
 			})
 		})
+	}
+}
+
+// The node still serves the log, whose archive it can begin only when it learns of the deletion.
+func TestNodeThatIsCutOffKeepsTheObjectsOfADeletedLog(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 3)
+		expected := readRecords(t, c, "log")
+		waitForEviction(t, c, "log", expected[100].Offset)
+		node, keys := c.FindLeader("log"), listSegmentObjects(t, c, "log")
+		c.Isolate(node)
+		time.Sleep(maxLoss)
+		_, err := c.ListOthers(node)[0].Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "log", Force: true})
+		require.NoError(t, err)
+		time.Sleep(maxLoss)
+		requireObjects := func() {
+			for range 3 {
+				collectAfter(c, config.DefaultRestoreWindow*2/3)
+			}
+			require.Len(t, selectObjects(c, path.Dir(keys[0])), len(keys))
+		}
+		requireObjects()
+
+		// The archive keeps them until it has its copy.
+		c.ObjectStore.SetFault(rejectSegmentReads)
+		c.Network.Heal()
+		time.Sleep(maxLoss)
+		requireObjects()
+		c.ObjectStore.SetFault(storetest.Forward)
+		time.Sleep(2 * maxLoss)
+		collectAfter(c, 2*config.DefaultRestoreWindow)
+		require.Empty(t, selectObjects(c, path.Dir(keys[0])))
+		status, err := node.Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		var recordCount uint64
+		for _, archive := range status.Status.Archives {
+			require.Empty(t, archive.Error)
+			recordCount += archive.NextOffset - archive.FirstOffset
+		}
+		require.EqualValues(t, len(expected), recordCount)
+	})
+}
+
+func rejectSegmentReads(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+	if request.Method == http.MethodGet && strings.Contains(request.URL.Path, "/segments/") {
+		storetest.Reject(http.StatusForbidden, "AccessDenied")(writer, request, upstream)
+	} else {
+		storetest.Forward(writer, request, upstream)
 	}
 }
