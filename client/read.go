@@ -17,6 +17,8 @@ type StoredRecord struct {
 	Timestamp time.Time
 	// ProducerTimestamp is the time that a Kafka producer gave the record, or the zero value if the log stored none.
 	ProducerTimestamp time.Time
+	// HasProducerTimestamp tells a stored ProducerTimestamp, which may be the zero value too, from an absent one.
+	HasProducerTimestamp bool
 }
 
 // Position is where a read starts. The zero value is the oldest record that retention has kept.

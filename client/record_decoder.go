@@ -84,7 +84,7 @@ func (d *recordDecoder) decodePlain(item []byte, target *StoredRecord) bool {
 	if len(rest) > 0 {
 		return false
 	}
-	target.ProducerTimestamp = time.UnixMilli(int64(unixMilliseconds))
+	target.ProducerTimestamp, target.HasProducerTimestamp = time.UnixMilli(int64(unixMilliseconds)), true
 	return true
 }
 
@@ -114,7 +114,7 @@ func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
 	r.NullValue = message.GetNullValue()
 	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
 	if message.ProducerTimestampUnixMillis != nil {
-		r.ProducerTimestamp = time.UnixMilli(*message.ProducerTimestampUnixMillis)
+		r.ProducerTimestamp, r.HasProducerTimestamp = time.UnixMilli(*message.ProducerTimestampUnixMillis), true
 	}
 	for _, header := range message.Headers {
 		r.Headers = append(r.Headers, Header{Key: header.Key, Value: slices.Clip(header.Value)})

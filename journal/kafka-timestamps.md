@@ -75,7 +75,7 @@ The [model of the offsets](offset-reuse.md#independent-test) also checked each r
 
 - Batches within 20 bytes of 1 MiB, of 71,605 to 117,417 empty or one-byte records, were stored with three spacings of timestamps.
 - A retry got its original offset across the rolling upgrade from ffa0747, and after a change to `LogAppendTime`.
-- The lowest and highest 64-bit timestamps came back unchanged. Go's zero time, -62135596800000, looks absent in the Go client and `weir read`.
+- The lowest and highest 64-bit timestamps came back unchanged. Go's zero time, -62135596800000, looked absent in the Go client and `weir read`, so a record now has `HasProducerTimestamp`.
 - 150 Produce requests behind long polls [cost 113 connections](kafka-listener.md), which is fixed.
 
 ## The memory of metadata in OffsetFetch

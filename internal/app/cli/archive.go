@@ -210,7 +210,7 @@ func convertStoredRecord(stored *weirv1.StoredRecord) *client.StoredRecord {
 	}
 	result := &client.StoredRecord{Record: converted, Offset: stored.Offset, Timestamp: time.Unix(0, stored.TimestampUnixNanos)}
 	if stored.ProducerTimestampUnixMillis != nil {
-		result.ProducerTimestamp = time.UnixMilli(*stored.ProducerTimestampUnixMillis)
+		result.ProducerTimestamp, result.HasProducerTimestamp = time.UnixMilli(*stored.ProducerTimestampUnixMillis), true
 	}
 	return result
 }

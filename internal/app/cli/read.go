@@ -237,7 +237,7 @@ func newRecordJSON(record *client.StoredRecord) recordJSON {
 		Offset: record.Offset, Timestamp: record.Timestamp.UTC(),
 		Key: append([]byte{}, record.Key...), Value: append([]byte{}, record.Value...), NullValue: record.NullValue,
 	}
-	if !record.ProducerTimestamp.IsZero() {
+	if record.HasProducerTimestamp {
 		converted.ProducerTimestampMillis = new(record.ProducerTimestamp.UnixMilli())
 	}
 	for _, header := range record.Headers {

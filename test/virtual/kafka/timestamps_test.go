@@ -55,6 +55,7 @@ func TestProducerTimestampsReachEveryInterface(t *testing.T) {
 		require.Equal(t, page.Records[3].Timestamp.UnixMilli(), fetched[3].Timestamp.UnixMilli())
 		require.EqualValues(t, 1, fetched[3].Attrs.TimestampType())
 		require.Zero(t, page.Records[3].ProducerTimestamp)
+		require.False(t, page.Records[3].HasProducerTimestamp)
 		for _, node := range c.Nodes {
 			response, err := c.NewHTTPClient(virtual.ClientHost).Get(
 				fmt.Sprintf("http://%s/v1/logs/%s/records", node.Settings.HTTPAddress, topicName))

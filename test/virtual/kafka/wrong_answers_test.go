@@ -72,7 +72,7 @@ func TestGoClientTellsTheZeroTimeFromAnAbsentProducerTimestamp(t *testing.T) {
 
 		page, err := c.Client.Read(t.Context(), topicName, client.Position{}, 1)
 		require.NoError(t, err)
-		isAbsent := page.Records[0].ProducerTimestamp.IsZero()
-		knownbug.ExpectFailure(t, "zero-timestamp", func(t require.TestingT) { require.False(t, isAbsent) })
+		require.True(t, page.Records[0].HasProducerTimestamp)
+		require.Equal(t, batch.FirstTimestamp, page.Records[0].ProducerTimestamp.UnixMilli())
 	})
 }
