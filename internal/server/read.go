@@ -56,11 +56,12 @@ func (s *logService) checkLogID(name string, actualID, expectedID ids.LogID) err
 	}
 }
 
-// checkOffsetLog fails if offset, which may be nil, is from a deleted log that had the name of the log id.
+// checkOffsetLog fails if offset, which may be nil, precedes all offsets that the log id has ever had. After its recovery, the
+// catalog cannot tell whether a deleted log had the name.
 func (s *logService) checkOffsetLog(id ids.LogID, offset *uint64) error {
 	if log := s.cluster.Catalog().Log(id); log != nil && offset != nil && log.IsFormerOffset(*offset) {
 		refusal := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
-			"offset=%d is from a deleted log with the name %q; the present one begins at offset %d",
+			"offset=%d is not from log %q, which was created at offset %d; it may be from a deleted log with that name",
 			*offset, log.Name, log.FirstOffset)
 		refusal.FirstOffset = log.FirstOffset
 		return refusal

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -19,6 +18,7 @@ func TestRefusedOffsetOfAnUnusedNameIsNotAttributedToADeletedLog(t *testing.T) {
 		f.appendValues(survivor, unusedName, "first")
 		_, err := survivor.Logs.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: unusedName, From: new(uint64(1))})
 		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, err)
-		knownbug.ExpectFailure(t, "unused-name-message", func(t require.TestingT) { require.NotContains(t, err.Error(), "is from a deleted log") })
+		require.NotContains(t, err.Error(), "is from a deleted log")
+		require.ErrorContains(t, err, `offset=1 is not from log "refunds"`)
 	})
 }
