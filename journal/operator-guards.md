@@ -74,4 +74,5 @@ Cursor names with markup, quotes, slashes and dots stayed text in the CLI, the m
 | `weir token revoke SECRET`, a likely mistake after a leak, wrote the valid secret to the audit log and to stderr. So did a password in the URL of a restore. | Both are masked. |
 | Trims were of the kind `destructive`. Kafka Streams sends two a minute for each partition, so 100 partitions on a node would displace every deletion within about an hour. | They have their own kind. |
 
-A protection does not prevent a confirmed change to one replica.
+A confirmed change to one replica passed the protection, so a log's own admin could leave its records on one disk. The catalog's check now refuses that too.
+Kafka's `validate_only` returned before any check of the settings. It now plans the same change and checks it, without the call that the audit log would record.

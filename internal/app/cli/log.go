@@ -48,7 +48,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 		"time for which the log remembers an idempotency key; 0 selects 24h")
 	flags.BoolVar(&f.usesLogAppendTime, "kafka-log-append-time", false,
 		"discard the timestamps of Kafka producers, so that consumers see the time of the append")
-	flags.BoolVar(&f.isProtected, "protected", false, "refuse the deletion of the log or its records, and a lower retention")
+	flags.BoolVar(&f.isProtected, "protected", false, "refuse the deletion of the log or its records, a lower retention, and a change to one replica")
 	flags.StringVar(&f.leaderZone, "leader-zone", "", "zone whose replicas lead the log whenever one is healthy; empty for any")
 }
 

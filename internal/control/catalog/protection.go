@@ -16,8 +16,8 @@ func (l *Log) CheckUnprotected(operation string) error {
 		ErrPrecondition, l.Name, operation)
 }
 
-// CheckProtection refuses a delta that deletes a log which is protected in s, or lowers its retention. A delta that
-// removes the protection can do neither.
+// CheckProtection refuses a delta that deletes a log which is protected in s, lowers its retention, or leaves it one
+// replica. A delta that removes the protection can do none of these.
 func (s *State) CheckProtection(delta *Delta) error {
 	for index := range delta.PutLogs {
 		updated := &delta.PutLogs[index]
@@ -28,6 +28,8 @@ func (s *State) CheckProtection(delta *Delta) error {
 			err = current.CheckUnprotected("deletion")
 		case s.FindLoweredRetention(current, updated) != sequencer.Retention{}:
 			err = current.CheckUnprotected("a lower retention")
+		case updated.ReplicaCount == 1 && current.ReplicaCount > 1:
+			err = current.CheckUnprotected("a change to one replica")
 		}
 		if err != nil {
 			return err

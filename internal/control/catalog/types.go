@@ -82,7 +82,7 @@ type Settings struct {
 	IdempotencyWindow time.Duration
 	// UsesLogAppendTime discards the timestamps of Kafka producers. It needs ids.ClusterVersion4.
 	UsesLogAppendTime bool
-	// IsProtected refuses a deletion and a lower retention; see State.CheckProtection. It needs ids.ClusterVersion4.
+	// IsProtected refuses a deletion, a lower retention and a change to one replica; see State.CheckProtection. It needs ids.ClusterVersion4.
 	IsProtected bool
 	// LeaderZone, unless empty, is the Node.CanonicalZone in which the log's leader should be. It needs ids.ClusterVersion4.
 	LeaderZone InternedString

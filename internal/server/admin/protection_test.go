@@ -42,6 +42,11 @@ func TestProtectedLogKeepsItsRecordsAndRetention(t *testing.T) {
 			requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, err)
 			require.ErrorContains(t, err, "protected against a lower retention", "request=%v", request)
 		}
+		for _, request := range []*weirv1.UpdateLogRequest{{}, {Confirm: true}, {Confirm: true, Protected: new(false)}} {
+			request.Name, request.ReplicaCount = "payments", new(uint32(1))
+			_, err = admin.UpdateLog(t.Context(), request)
+			require.ErrorContains(t, err, "protected against a change to one replica", "request=%v", request)
+		}
 		_, err = admin.UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", RetentionMs: new(2 * hourMs)})
 		require.NoError(t, err)
 		require.True(t, c.describeLog("payments").Settings.Protected)

@@ -75,16 +75,8 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 			return delta, fmt.Errorf("%w: %q with kafka_topic=%q", catalog.ErrLogNotFound, request.Name, request.KafkaTopic)
 		}
 		logs = state.ListTopicLogs(request.KafkaTopic)
-		for _, log := range logs {
-			changed := *log
-			if err := changeSettings(state, &changed, request); err != nil {
-				return delta, err
-			}
-			if !log.Deleting && (changed.Settings != log.Settings || changed.SettingsVersion != log.SettingsVersion) {
-				delta.PutLogs = append(delta.PutLogs, changed)
-			}
-		}
-		if err := security.CheckAdminRight(ctx, logs); err != nil || delta.IsEmpty() {
+		delta, err = planTopicUpdate(state, request)
+		if err := cmp.Or(err, security.CheckAdminRight(ctx, logs)); err != nil || delta.IsEmpty() {
 			return delta, err
 		}
 		for index := range delta.PutLogs {
@@ -136,4 +128,25 @@ func reportIncompleteChange(err error) error {
 		return nil
 	}
 	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v", err)
+}
+
+// planTopicUpdate returns the partitions of request.KafkaTopic whose settings request changes.
+func planTopicUpdate(state *catalog.State, request *weirv1.UpdateLogRequest) (delta catalog.Delta, err error) {
+	for _, log := range state.ListTopicLogs(request.KafkaTopic) {
+		changed := *log
+		if err := changeSettings(state, &changed, request); err != nil {
+			return delta, err
+		}
+		if !log.Deleting && (changed.Settings != log.Settings || changed.SettingsVersion != log.SettingsVersion) {
+			delta.PutLogs = append(delta.PutLogs, changed)
+		}
+	}
+	return delta, nil
+}
+
+// ValidateTopicUpdate returns the error with which UpdateLog would refuse request on state. request has KafkaTopic and Confirm,
+// and caller has the admin right on all partitions.
+func ValidateTopicUpdate(state *catalog.State, caller security.Caller, request *weirv1.UpdateLogRequest) error {
+	delta, err := planTopicUpdate(state, request)
+	return cmp.Or(security.AuthorizeLogUpdate(caller, request), err, state.CheckProtection(&delta))
 }

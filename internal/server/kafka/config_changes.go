@@ -226,14 +226,14 @@ func (s *Server) alterResource(
 		s.logRefusal(refusedConfig, sender, fmt.Errorf("alter topic %q: %w", topic, change.err))
 		return change.err
 	}
-	if isValidation {
-		return nil
-	}
 	update := change.update
 	// The protocol has no confirmation, and in Kafka too a lower retention removes records.
 	update.Name, update.KafkaTopic, update.Confirm = first.Name, topic, true
 	if !update.GetProtected() && !slices.ContainsFunc(listPartitions(state, topic), isProtected) {
 		update.Protected = nil // A client that sends back what it has described needs no right to remove a protection.
+	}
+	if isValidation {
+		return admin.ValidateTopicUpdate(state, sender.caller, update)
 	}
 	ctx, cancel := sender.beginChange(admin.WithCommitDeadline(ctx, time.Now().Add(sender.age.computeTimeLeft())))
 	defer cancel()

@@ -64,7 +64,7 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_DescribeLog_FullMethodName: requireLogRight(anyRight, (*weirv1.DescribeLogRequest).GetName),
 	weirv1.AdminService_CreateLogs_FullMethodName:  requireAdminOfLogs((*weirv1.CreateLogsRequest).GetNames),
 	weirv1.AdminService_Verify_FullMethodName:      requireAdminOfLogs((*weirv1.VerifyRequest).GetLogs),
-	weirv1.AdminService_UpdateLog_FullMethodName:   authorizeLogUpdate,
+	weirv1.AdminService_UpdateLog_FullMethodName:   AuthorizeLogUpdate,
 	weirv1.AdminService_TrimLog_FullMethodName:     requireLogRight(catalog.RightAdmin, (*weirv1.TrimLogRequest).GetName),
 	weirv1.AdminService_DeleteLog_FullMethodName: requireLogRight(catalog.RightAdmin,
 		(*weirv1.DeleteLogRequest).GetName),
@@ -142,8 +142,8 @@ func findHTTPRule(pattern string) rule {
 
 func allowAnyToken(Caller, any) error { return nil }
 
-// authorizeLogUpdate reserves the removal of a protection for the cluster's admins, so that it binds a log's own admin.
-func authorizeLogUpdate(caller Caller, request any) error {
+// AuthorizeLogUpdate reserves the removal of a protection for the cluster's admins, so that it binds a log's own admin.
+func AuthorizeLogUpdate(caller Caller, request any) error {
 	update := request.(*weirv1.UpdateLogRequest)
 	if update.Protected != nil && !*update.Protected {
 		return requireAdmin(caller, request)

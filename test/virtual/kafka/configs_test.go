@@ -175,3 +175,25 @@ func TestAlterConfigsKeepsTheGuardsThatAClientCannotSee(t *testing.T) {
 		require.Equal(t, map[string]uint64{"payments-0": 5000, "payments-1": 5000, "payments-2": 5000}, listRetentionsByLog(t, c))
 	})
 }
+
+func TestValidationRefusesWhatAProtectionRefuses(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		b := connectBroker(t, c, c.Nodes[0])
+		requireCode(t, nil, b.createTopic(topicName, 2, 3, "retention.ms", "5000"))
+		_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments-1", Protected: new(true)})
+		require.NoError(t, err)
+		for value, expected := range map[string]error{"4000": kerr.PolicyViolation, "6000": nil} {
+			incremental := b.call(&kmsg.IncrementalAlterConfigsRequest{ValidateOnly: true, Resources: []kmsg.IncrementalAlterConfigsRequestResource{{
+				ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topicName,
+				Configs: []kmsg.IncrementalAlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &value}},
+			}}})
+			requireCode(t, expected, incremental.(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode)
+			replacement := b.call(&kmsg.AlterConfigsRequest{ValidateOnly: true, Resources: []kmsg.AlterConfigsRequestResource{{
+				ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topicName,
+				Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: &value}},
+			}}})
+			requireCode(t, expected, replacement.(*kmsg.AlterConfigsResponse).Resources[0].ErrorCode)
+		}
+		require.Equal(t, map[string]uint64{"payments-0": 5000, "payments-1": 5000}, listRetentionsByLog(t, c))
+	})
+}
