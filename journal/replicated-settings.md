@@ -82,7 +82,8 @@ Builds of ffa0747 and of this design alternated on one core of a heavily loaded 
 The records from before the upgrade entry are still trimmed at marks, and a lowered size no longer adds any. If every node that knew an update is lost
 with the catalog, the log keeps the higher limits while the catalog shows the lower ones, until an update names them.
 `weir log describe` therefore raises each inherited limit to the one that the leader, or else the newest replica, reports. It takes no other limit from a
-replica, which may lag behind a confirmed update. `weir log list` asks no replica (inherited-limits in the known issues).
+replica, which may lag behind a confirmed update. `weir log list` and Kafka's DescribeConfigs do the same, and ask only the replicas of logs with inherited limits.
+Without a reachable replica they show the catalog's value (inherited-limits in the known issues): an error would hide every other log of a listing during an outage.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -123,9 +124,13 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 		logs = logs[:pageSize]
 		response.NextPageToken = logs[pageSize-1].Name
 	}
+	// Only its replicas know an inherited limit of a log.
+	surveyedLogs := slices.DeleteFunc(slices.Clone(logs), func(log *catalog.Log) bool {
+		return !request.IncludeSizes && state.GetInheritedLimits(log) == 0
+	})
 	var surveyed *survey
-	if request.IncludeSizes {
-		surveyed = s.surveyLogs(ctx, state, logs)
+	if len(surveyedLogs) > 0 {
+		surveyed = s.surveyLogs(ctx, state, surveyedLogs)
 	}
 	for _, log := range logs {
 		entry := &weirv1.Log{
@@ -136,8 +141,10 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 			entry.Nodes = append(entry.Nodes, state.NodeName(voter.Node()))
 		}
 		if surveyed != nil {
-			if newest := surveyed.viewLog(log).newest; newest != nil {
-				entry.SizeBytes = new(computeLogSize(newest))
+			view := surveyed.viewLog(log)
+			entry.Settings = describeSettings(log.Settings, state.GetInheritedLimits(log), cmp.Or(view.leader, view.newest).GetLimits())
+			if request.IncludeSizes && view.newest != nil {
+				entry.SizeBytes = new(computeLogSize(view.newest))
 			}
 		}
 		response.Logs = append(response.Logs, entry)

@@ -7,11 +7,14 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/kafka/topicconfig"
 )
@@ -29,7 +32,7 @@ func (s *Server) describeConfigs(
 	state, catalogErr := s.fetchLatestCatalog(ctx)
 	response := kmsg.NewPtrDescribeConfigsResponse()
 	for _, resource := range request.Resources {
-		configs, err := s.describeResource(state, sender, &resource)
+		configs, err := s.describeResource(ctx, state, sender, &resource)
 		err = cmp.Or(catalogErr, err)
 		result := kmsg.DescribeConfigsResponseResource{
 			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
@@ -46,11 +49,15 @@ func (s *Server) describeConfigs(
 }
 
 func (s *Server) describeResource(
-	state *catalog.State, sender *call, resource *kmsg.DescribeConfigsRequestResource,
+	ctx context.Context, state *catalog.State, sender *call, resource *kmsg.DescribeConfigsRequestResource,
 ) ([]configDescription, error) {
 	switch {
 	case resource.ResourceType == kmsg.ConfigResourceTypeTopic:
 		first, err := sender.findTopic(state, resource.ResourceName)
+		if err != nil {
+			return nil, err
+		}
+		first, err = s.fetchInheritedRetention(ctx, state, sender, first)
 		if err != nil {
 			return nil, err
 		}
@@ -64,6 +71,23 @@ func (s *Server) describeResource(
 	default:
 		return s.listBrokerConfigs(state), nil
 	}
+}
+
+// fetchInheritedRetention returns log with the retention that it enforces, which a recovered catalog may have lost.
+func (s *Server) fetchInheritedRetention(ctx context.Context, state *catalog.State, sender *call, log *catalog.Log) (*catalog.Log, error) {
+	if state.GetInheritedLimits(log)&(sequencer.LimitMaxBytes|sequencer.LimitMaxAge) == 0 {
+		return log, nil
+	}
+	ctx, cancel := sender.beginChange(ctx)
+	defer cancel()
+	description, err := s.admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.Name})
+	if err != nil {
+		return nil, err
+	}
+	described := *log
+	described.Settings.RetentionBytes = description.Settings.GetRetentionBytes()
+	described.Settings.RetentionAge = time.Duration(description.Settings.GetRetentionMs()) * time.Millisecond
+	return &described, nil
 }
 
 // listBrokerConfigs returns what Kafka's clients and tools ask a broker before they create or use topics.

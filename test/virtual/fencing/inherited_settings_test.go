@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -148,9 +148,16 @@ func TestDescriptionHasTheRetentionThatARecoveredCatalogHasLost(t *testing.T) {
 		list, err := survivor.Admin.ListLogs(f.newContext(callTimeout), &weirv1.ListLogsRequest{Prefix: testLog})
 		require.NoError(t, err)
 		require.Len(t, list.Logs, 1)
-		knownbug.ExpectFailure(t, "inherited-limits", func(t require.TestingT) {
-			require.EqualValues(t, time.Hour.Milliseconds(), list.Logs[0].Settings.RetentionMs)
-		})
+		require.EqualValues(t, time.Hour.Milliseconds(), list.Logs[0].Settings.RetentionMs)
+		require.Nil(t, list.Logs[0].SizeBytes)
+
+		request := &kmsg.DescribeConfigsRequest{Resources: []kmsg.DescribeConfigsRequestResource{
+			{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: testLog, ConfigNames: []string{"retention.ms"}},
+		}}
+		configs, err := request.RequestWith(f.newContext(time.Minute), f.NewKafkaClient("kafka-admin"))
+		require.NoError(t, err)
+		require.Len(t, configs.Resources[0].Configs, 1, "error_code=%d", configs.Resources[0].ErrorCode)
+		require.Equal(t, "3600000", *configs.Resources[0].Configs[0].Value)
 
 		f.setRetention(survivor, 2*time.Minute)
 		description, err = survivor.Admin.DescribeLog(f.newContext(callTimeout), &weirv1.DescribeLogRequest{Name: testLog})
