@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 
@@ -19,9 +20,11 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/query"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
+	viewRetryDelay     = time.Millisecond
 	defaultReadRecords = 1000
 	defaultReadBytes   = 1 << 20
 	maxReadBytes       = 4 << 20
@@ -54,12 +57,16 @@ type ReadResult struct {
 }
 
 // readView calls read with a view whose tail is the result of selectTail, which runs on the shard. It repeats
-// the call with a newer view if retention or a checkpoint removed data that read needed.
+// the call with a newer view if retention or a checkpoint removed data that read needed. A store can remove records before
+// its log has committed that trim, so each repeat after the first waits for viewRetryDelay.
 func (reader *Reader) readView(
 	ctx context.Context, log ids.LogID, isLinearizable bool,
 	selectTail func(r *replica.Replica) []checkpoint.CommittedEntry, read func(view *shard.LogView) error,
 ) error {
-	for {
+	for attempt := 0; ; attempt++ {
+		if attempt > 1 && !timer.Wait(ctx, viewRetryDelay) {
+			return shard.ConvertReadError(ctx.Err())
+		}
 		view := &shard.LogView{Log: log}
 		err := reader.config.Replicas.InspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
 			view.Position, view.Tail = r.Position(), selectTail(r)

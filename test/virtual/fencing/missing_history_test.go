@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -24,6 +25,14 @@ const (
 // createTail returns the five replicas of tailLog. The first lacks the skipped records, and cannot fetch them until its disk's
 // hook is removed. If hasOldReplica is set, the second is stopped and has only "first".
 func (f fixture) createTail(hasOldReplica bool) (replicas []*virtual.Node, values []string) {
+	replicas, values = f.createEmptyTail(hasOldReplica)
+	f.appendValues(replicas[len(replicas)-1], tailLog, "last")
+	time.Sleep(checkpointTime)
+	return replicas, append(values, "last")
+}
+
+// createEmptyTail is createTail without "last".
+func (f fixture) createEmptyTail(hasOldReplica bool) (replicas []*virtual.Node, values []string) {
 	f.CreateLogs(5, tailLog)
 	leader := f.FindLeader(tailLog)
 	replicas = append(f.ListOthers(leader), leader)
@@ -57,9 +66,7 @@ func (f fixture) createTail(hasOldReplica bool) (replicas []*virtual.Node, value
 		}
 		return nil
 	})
-	f.appendValues(leader, tailLog, "last")
-	time.Sleep(checkpointTime)
-	return replicas, append(values, "last")
+	return replicas, values
 }
 
 // isolateWithCatalog lets survivors change the catalog while the other nodes are cut off.
@@ -94,6 +101,26 @@ func TestRecoveryRefusesASurvivorThatLacksHistoryUnlessChosen(t *testing.T) {
 		require.ElementsMatch(t, [][]string{{"first"}, values, values, values, values}, f.exportArchives(tailLog))
 		f.deleteArchives()
 		require.Len(t, f.FindReplicas(tailLog), 5)
+	})
+}
+
+func TestRecoveryFromAnEmptyTailKeepsTheOlderRecords(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas, _ := f.createEmptyTail(false)
+		survivor := replicas[0]
+		_, err := replicas[4].Logs.SetCursor(f.newContext(callTimeout), &weirv1.SetCursorRequest{Log: tailLog, Name: "ledger", Offset: 1})
+		require.NoError(t, err)
+		time.Sleep(checkpointTime)
+		f.isolateWithCatalog(survivor)
+		_, err = survivor.Admin.RecoverLog(f.newContext(time.Minute), &weirv1.RecoverLogRequest{Log: tailLog, FromNode: survivor.Name, Confirm: true})
+		require.NoError(t, err)
+		cursor, err := survivor.Logs.GetCursor(f.newContext(callTimeout), &weirv1.GetCursorRequest{Log: tailLog, Name: "ledger"})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, cursor.Cursor.Offset)
+		page, err := survivor.Logs.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: tailLog})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "older-records", func(t require.TestingT) { require.NotEmpty(t, page.Records) })
 	})
 }
 
