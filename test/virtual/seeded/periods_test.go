@@ -59,14 +59,7 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 		}
 		require.GreaterOrEqual(s.t, contents.FirstOffset, log.minFirstOffset, "a confirmed trim was undone")
 		if contents.FirstOffset > log.maxFirstOffset {
-			// Only a gap may precede the first record, and a read passes that.
-			_, err := s.drawMember().Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(log.maxFirstOffset), Limit: 1})
-			// The end of an earlier trim may also be among the offsets that a forced recovery has lost.
-			refusal := weirv1.ExtractError(err)
-			isLost := log.maxFirstOffset > 0 && refusal.GetRecoveryGeneration() > 0
-			require.False(s.t, refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE && !isLost,
-				"a log without retention was trimmed: %v", err)
-			if err != nil && !isLost && refusal.GetFirstOffset() == 0 {
+			if err := s.requireOnlyGapBefore(ctx, log, contents.FirstOffset); err != nil {
 				return err
 			}
 		}
@@ -76,6 +69,27 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 		})
 		return nil
 	})
+}
+
+// requireOnlyGapBefore requires that log has removed no record from maxFirstOffset up to firstOffset. It returns the error of
+// a read that shows neither.
+func (s *scenario) requireOnlyGapBefore(ctx context.Context, log *logState, firstOffset uint64) error {
+	node := s.drawMember()
+	// A read passes a gap.
+	_, err := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(log.maxFirstOffset), Limit: 1})
+	if log.maxFirstOffset > 0 && weirv1.ExtractError(err).GetRecoveryGeneration() > 0 {
+		// A forced recovery has lost the end of an earlier trim. The lost offsets must then extend to firstOffset.
+		_, err = node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(firstOffset - 1), Limit: 1})
+		if weirv1.ExtractError(err).GetRecoveryGeneration() > 0 {
+			return nil
+		}
+	}
+	refusal := weirv1.ExtractError(err)
+	require.NotEqual(s.t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, refusal.GetCode(), "a log without retention was trimmed: %v", err)
+	if refusal.GetFirstOffset() != 0 {
+		return nil
+	}
+	return err
 }
 
 func (s *scenario) beginPeriod(log *logState, change *forcedChange) {
