@@ -37,3 +37,26 @@ Each row is one pair of simultaneous runs.
 | Without | 83 s | 76 s | 49 s | 30 s |
 
 The remaining difference was not profiled. Test: `TestRepairOfALostStoreWritesToTheFinalFilesAndResumesAfterACrash`.
+
+## With tails and compressed batches
+
+All 82 ran again at d7dbc247, six at a time on five shared cores of an overloaded machine. 72 hold unchanged, and five more in a replacement. operator-5 has regressed.
+The other four are journal-4, kafka-log-6, kafka-groups-3 and operator-11, as before. Three were repeated: storage-6 and storage-7 after `mkfs.btrfs` was installed,
+and operator-7, whose result message had listed a directory while the node removed it. The replacements are the two above and these:
+
+| Script | Cause | Change |
+|---|---|---|
+| clients-3 | The Go client compresses its 4 MB of one letter to less than the retention of 1 MiB | The writer has `WithCompression(false)` |
+| flow-4 | It waits for a paused follower, which now takes a tail between two samples | It also accepts a follower that lacks history, and lowers its link to 200 KiB/s before the kill. Appends then fail in all ten samples, and `weir status` exits with 1 in each |
+| kafka-log-2 | Its KafkaJS consumer crashes on franz-go's snappy batches, which v0.3.0 decompressed. The changelog has that step | franz-go uses gzip |
+
+### operator-5: a survivor with a tail
+
+A follower has 1,000 records and a cursor at 900, misses 15,000 records, returns on a slow link, and then is the only survivor. With ffa0747 it was receiving a snapshot,
+and the recovered log kept its records. Now it has taken a tail, so the recovery [refuses without `--from`](missing-ranges.md#forced-recoveries). With that flag the cursor
+is kept, the 1,000 records are in an archive, and a read from the cursor reports their loss. The log itself is empty, because nothing was appended after the tail's start.
+
+Keeping the older records instead needs a rollback of the tail: archive it, truncate the store below its durable checkpoint, and salvage a state, each safe against a crash.
+If the tail has records, the operator must also choose a side. That was not built (older-records in the known issues).
+
+The test of that case stopped virtual time. A read repeated its view without a delay while the store had removed records whose trim the log had not yet committed. It now waits 1 ms.

@@ -15,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/process"
 )
 
@@ -142,4 +143,18 @@ func TestFlagsThatAReleasedNodeWouldIgnoreAreRefused(t *testing.T) {
 			require.Contains(t, string(output), "cluster version")
 		}
 	}
+}
+
+func TestReleasedNodeRefusesAProtectionThatItCannotStore(t *testing.T) {
+	c := startMixedCluster(t, buildCommit(t, formerCommit), 1)
+	released, err := client.New(c.Addresses()[:1], c.ClientOptions()...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = released.Close() })
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := released.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: new(uint32(3))})
+		assert.NoError(collector, err)
+	}, 30*time.Second, 100*time.Millisecond)
+
+	_, err = released.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", Protected: new(true)})
+	knownbug.ExpectFailure(t, "upgrade-fields", func(t require.TestingT) { require.Error(t, err) })
 }
