@@ -13,6 +13,8 @@ import (
 // The consumer keeps running while its log is recreated, recovered or restored.
 type continuation struct {
 	previous, next history.Observation
+	// uncommitted is the record between them that isRetriedUncommittedRecord has explained in an earlier period, or nil.
+	uncommitted *history.Append
 }
 
 func (c *consumer) recordContinuation(records []client.StoredRecord, err error) {
@@ -29,14 +31,15 @@ func (c *consumer) recordContinuation(records []client.StoredRecord, err error) 
 
 // checkContinuations requires that the consumer has passed no acknowledged record of period without an error.
 func (s *scenario) checkContinuations(log *logState, period endedPeriod) {
-	for _, step := range log.continuations {
+	for stepIndex, step := range log.continuations {
 		index := period.CountRecordsBelow(step.next.Offset)
 		if id, _ := period.FindID(step.next.Offset); id != step.next.ID || index == 0 || period.IDs[index-1] == step.previous.ID {
 			continue
 		}
 		// A recovery also keeps its survivor's uncommitted records, at offsets that the lost majority may have used.
 		skipped := log.appends[period.IDs[index-1]]
-		if log.isRetriedUncommittedRecord(skipped, period.GetOffset(index-1), period.change) {
+		if skipped == step.uncommitted || log.isRetriedUncommittedRecord(skipped, period.GetOffset(index-1), period.change) {
+			log.continuations[stepIndex].uncommitted = skipped
 			s.t.Logf("known bug uncommitted-offsets: the consumer has skipped append=%+v", *skipped)
 			continue
 		}
