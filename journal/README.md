@@ -97,6 +97,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The Kafka listener](kafka-listener.md)
 - [Producers' timestamps and commits' metadata](kafka-timestamps.md)
 - [Compressed batches, and Fetch](compressed-batches.md)
+- [Large batches beside Kafka: copies, refusals and the second write](large-batches.md)
 - [Kafka's names, topic configurations, DeleteRecords and refusals](kafka-administration.md)
 - [Kafka consumer groups](kafka-groups.md)
 - [Duplicates from Kafka's idempotent producers](kafka-duplicates.md)

@@ -85,7 +85,6 @@ The faster reader costs the writer some of its tail. A partition still has one r
 
 ## Not built
 
-- **No copy of the response.** Write the partitions' buffers with `writev` between the fields that kmsg encodes.
 - **Writing a large batch once.** [write-once.md](write-once.md) rejected shared segments, but a large batch could go straight to its own log's file. The obstacle is that a frame is
   known only at commit: the sequencer assigns its offset, hash and seal, and may drop it as a duplicate. So the body would need a place of its own:
   1. A replica writes a body of at least 256 KiB to a per-log body file with direct I/O, and the WAL gets the entry's header with the file, position, size and hash.
@@ -94,6 +93,7 @@ The faster reader costs the writer some of its tail. A partition still has one r
   4. A body file is removed with the last segment or entry that names it. Overwritten and duplicate entries leave dead space.
 
   That costs an fsync per busy log and group commit, and a second kind of file in repair, snapshots, archives and conversion. It needs a power-loss sweep of its own.
+  [large-batches.md](large-batches.md#what-one-write-would-gain) estimates the gain.
 
 ## Independent test
 
