@@ -34,9 +34,13 @@ func PlanUndelete(ctx context.Context, source *bucket.Bucket, current *catalog.S
 			plan.Logs = []LogPlan{{RestoreSource: catalog.RestoreSource{Log: log, IsDeleted: true}}}
 		}
 	}
-	if len(plan.Logs) == 0 {
-		return nil, fmt.Errorf("%w: the backup has no such deletion of %q, and other deleted logs of that name have the IDs %v; "+
-			"if the object store has missed the deletion, use 'weir restore' with --to-time", catalog.ErrLogNotFound, request.Log, plan.OtherDeletedLogs)
+	if len(plan.Logs) == 0 && len(plan.OtherDeletedLogs) > 0 {
+		return nil, fmt.Errorf("%w: the deleted logs called %q have the IDs %v, and not log_id=%d",
+			catalog.ErrLogNotFound, request.Log, plan.OtherDeletedLogs, logID)
+	} else if len(plan.Logs) == 0 {
+		return nil, fmt.Errorf("%w: the backup has no deletion of a log %q. Undelete a topic partition by partition, from %q on. "+
+			"If the object store has missed the deletion, use 'weir restore' with --to-time",
+			catalog.ErrLogNotFound, request.Log, catalog.FormatPartitionName(request.Log, 0))
 	}
 	// The segment objects of a closed log are complete, which saves the read of all tail objects.
 	unplanned := plan.Logs[0]

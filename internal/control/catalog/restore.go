@@ -3,8 +3,10 @@ package catalog
 // This file turns the entry of a log in a backup into that of a new log. See journal/backup.md.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -57,7 +59,8 @@ type RestoreSource struct {
 func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	log := placed
 	log.Settings = source.Log.Settings
-	if log.Name == source.Log.Name {
+	// A partition stays one under the same index of any topic.
+	if _, index := source.Log.Partition(); strings.HasSuffix(log.Name, FormatPartitionName("", index)) {
 		log.PartitionCount = source.Log.PartitionCount
 	}
 	nonce := s.GenerateRecoveryNonce()
@@ -91,6 +94,21 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 		log.Recoveries[index].Dropped = nil
 	}
 	return log
+}
+
+// CheckRestoredPartition refuses a result of RestoreLog that would add a partition to another topic than that of source. Its
+// consumers would get the restored records, and its keys would move.
+func (s *State) CheckRestoredPartition(log, source *Log) error {
+	topic, index := log.Partition()
+	first := s.FindPartition(topic, 0)
+	if first == nil || first.Origin != nil || index < s.CountPartitions(topic) {
+		return nil
+	}
+	if log.Name == source.Name && first.ID < source.ID && s.IsLogDeleted(source.ID) {
+		return nil // source was added to this topic.
+	}
+	return fmt.Errorf("%w: log %q would add a partition to another topic %q; delete that topic, or give the partitions another name with --as",
+		ErrPrecondition, log.Name, topic)
 }
 
 // FindRestoredOffset returns the end of the records with which the log was last restored, or 0.

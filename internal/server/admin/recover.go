@@ -71,7 +71,8 @@ func (s *Service) recoverFromReplica(
 		return response, nil
 	}
 	recovered := log.KeepOnly(plan.Survivor)
-	err = s.waitForView(ctx, state, &recovered, func(view *logView) bool { return view.leader != nil })
+	// The leader of a closed log completes its deletion at once.
+	err = s.waitForView(ctx, state, &recovered, func(view *logView) bool { return view.leader != nil || s.cluster.Catalog().IsLogDeleted(log.ID) })
 	if err != nil {
 		err = fmt.Errorf("the replica on %s does not lead log %q yet: %w", response.Node, log.Name, err)
 		return nil, cluster.ConvertError(err)

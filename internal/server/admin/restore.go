@@ -19,7 +19,7 @@ import (
 
 const (
 	maxListedRestoredLogs = 10_000
-	// restoreStallTimeout is how long Restore waits while a node reports a failure and none makes progress.
+	// restoreStallTimeout is how long Restore waits without progress, while a node reports a failure or a log has no majority.
 	restoreStallTimeout = time.Minute
 	// restoredLogsPerDelta is below catalog.MaxLogsPerDelta, because each log has an origin with a URL.
 	restoredLogsPerDelta = 500
@@ -213,7 +213,7 @@ func (r *restoration) placeRestoredLogs(
 	}
 	if r.request.Log != "" {
 		// The name must not hide a topic, or be hidden by one.
-		err = state.AssignPartitions(placed, int(placed[0].PartitionCount))
+		err = cmp.Or(state.AssignPartitions(placed, int(placed[0].PartitionCount)), state.CheckRestoredPartition(&placed[0], logs[0].Log))
 	}
 	return placed, err
 }
@@ -282,6 +282,9 @@ func (r *restoration) waitForLeaders(ctx context.Context) error {
 			return nil
 		}
 		current, failure := uint64(len(r.names)-len(pending)), ""
+		if log := state.LogByName(pending[0]); !surveyed.hasAnsweringMajority(log) {
+			failure = "; most of its nodes do not answer"
+		}
 		for _, node := range r.collectBackupStatuses(ctx, state) {
 			current += node.RestoredBytes
 			if node.RestoreError != "" {
@@ -296,4 +299,9 @@ func (r *restoration) waitForLeaders(ctx context.Context) error {
 				catalog.ErrPrecondition, len(pending), len(r.names), pending[0], failure)
 		}
 	}
+}
+
+func (v *survey) hasAnsweringMajority(log *catalog.Log) bool {
+	silentVoters := slices.DeleteFunc(slices.Clone(log.Voters), func(voter ids.ReplicaID) bool { return v.nodes[voter.Node()] != nil })
+	return 2*len(silentVoters) < len(log.Voters)
 }

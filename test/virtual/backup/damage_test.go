@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -113,6 +114,13 @@ func TestDamagedRecordsFailOnlyTheirOwnReadsAfterARestore(t *testing.T) {
 		require.ErrorContains(t, err, path.Base(key))
 		time.Sleep(maxLoss)
 		require.Contains(t, getStatus(t, c).Nodes[0].Error, path.Base(key))
+		knownbug.ExpectFailure(t, "damaged-origin", func(check require.TestingT) {
+			require.Zero(check, getStatus(t, c).Nodes[0].DependentLogCount, "the copy passes the damage")
+		})
+		knownbug.ExpectFailure(t, "damaged-origin", func(check require.TestingT) {
+			result, err := appendKeyed(t.Context(), c, "copy", createValue("log", 10, 45_000))
+			require.True(check, err != nil || result.Duplicate, "the repeat of a damaged record is stored at offset=%d", result.Offset)
+		})
 
 		// Without the object, the log ends before it.
 		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy", SkipUpload: true})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
@@ -218,5 +219,82 @@ func TestLogsWithKafkasNamesAreUndeleted(t *testing.T) {
 		}
 		_, err := tryUndelete(t, c, &weirv1.UndeleteLogRequest{Name: "_schemas", NewName: "_kafka-groups-0"})
 		require.ErrorContains(t, err, "reserved")
+	})
+}
+
+func TestUndeletedPartitionsFormATopicAndExtendNoOther(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		verifyBackup(t, c)
+		kafka := c.NewKafkaClient("admin")
+		createTopic := func(partitionCount int32) {
+			request := kmsg.NewPtrCreateTopicsRequest()
+			request.Topics = []kmsg.CreateTopicsRequestTopic{{Topic: "topic", NumPartitions: partitionCount, ReplicationFactor: 1}}
+			response, err := request.RequestWith(t.Context(), kafka)
+			require.NoError(t, err)
+			require.Zero(t, response.Topics[0].ErrorCode)
+		}
+		countPartitions := func(topic string) int {
+			request := kmsg.NewPtrMetadataRequest()
+			request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
+			response, err := request.RequestWith(t.Context(), kafka)
+			require.NoError(t, err)
+			return len(response.Topics[0].Partitions)
+		}
+		createTopic(2)
+		partitions := []string{"topic-0", "topic-1"}
+		for _, log := range slices.Backward(partitions) {
+			appendValues(t, c, log, 0, 3, 100)
+			require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: log}))
+		}
+		createTopic(1)
+		_, err := tryUndelete(t, c, &weirv1.UndeleteLogRequest{Name: "topic-1"})
+		require.ErrorContains(t, err, "would add a partition to another topic")
+		for _, log := range partitions {
+			undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: log, NewName: "former-" + log})
+			require.Len(t, readValues(t, c, "former-"+log), 3)
+		}
+		require.Equal(t, 2, countPartitions("former-topic"))
+		require.Equal(t, 1, countPartitions("topic"))
+
+		growth := kmsg.NewPtrCreatePartitionsRequest()
+		growth.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: "topic", Count: 2}}
+		_, err = growth.RequestWith(t.Context(), kafka)
+		require.NoError(t, err)
+		require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "topic-1"}))
+		undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: "topic-1"})
+		require.Equal(t, 2, countPartitions("topic"))
+	})
+}
+
+func TestDeletionEndsAfterAForcedRecoveryAndUndeleteReportsAMissingMajority(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		verifyBackup(t, c)
+		appendValues(t, c, "log", 0, 10, 100)
+		expected := readValues(t, c, "log")
+		c.ObjectStore.SetFault(failRequests("/segments/"))
+		require.ErrorContains(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "log"}), "has begun")
+		for _, node := range c.Nodes[1:] {
+			node.Kill()
+		}
+		c.ObjectStore.SetFault(storetest.Forward)
+		time.Sleep(time.Minute)
+		admin := c.Nodes[0].Admin
+		for _, log := range []string{"_catalog", "log"} {
+			_, err := admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: log, Confirm: true})
+			require.NoError(t, err, "log=%s", log)
+		}
+		time.Sleep(time.Minute)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		_, err := admin.UndeleteLog(ctx, &weirv1.UndeleteLogRequest{Name: "log"})
+		require.ErrorContains(t, err, "most of its nodes do not answer")
+		for _, node := range c.Nodes[1:] {
+			node.Start()
+		}
+		_, err = admin.UndeleteLog(ctx, &weirv1.UndeleteLogRequest{Name: "log"})
+		require.NoError(t, err)
+		require.Equal(t, expected, readValues(t, c, "log"))
 	})
 }

@@ -82,6 +82,8 @@ type fileChecker struct {
 	hasMaskedFile map[ids.LogID]bool
 	isConverted   map[storeID]bool
 	violations    error
+	// maxLog is the highest log that has created a file outside a restore. A restore gives its log a higher ID.
+	maxLog ids.LogID
 }
 
 func newFileChecker(isUpgradeAllowed *atomic.Bool) *fileChecker {
@@ -127,6 +129,9 @@ func (c *fileChecker) checkCreation(nodeName string, nodeDisk *disk.Disk, path s
 // checkFormat requires mutex.
 func (c *fileChecker) checkFormat(nodeName string, file storeFile) error {
 	id := storeID{nodeName, file.log}
+	if !c.isRestoring.Load() {
+		c.maxLog = max(c.maxLog, file.log)
+	}
 	switch {
 	case filepath.Ext(file.path) == ".manifest" && !c.hasMaskedFile[file.log]:
 		return errors.New("the log has no masked file")
@@ -139,7 +144,7 @@ func (c *fileChecker) checkFormat(nodeName string, file storeFile) error {
 		if isCheckpointed, _, err := findUpgradeEntry(c.wals[nodeName], file.log); !isCheckpointed {
 			return errors.Join(errors.New("no durable checkpoint of the node covers the upgrade entry"), err)
 		}
-	case !c.hasMaskedFile[file.log] && !c.isRestoring.Load():
+	case !c.hasMaskedFile[file.log] && (!c.isRestoring.Load() || file.log <= c.maxLog):
 		// A replica may apply a committed entry before its own WAL has synced it.
 		hasEntry := func(location walLocation) bool {
 			_, isDurable, _ := findUpgradeEntry(location, file.log) // The WAL of one node may be damaged.
