@@ -29,6 +29,6 @@ Three nodes, the generator and SeaweedFS 4.18 shared three cores of a machine wi
 
 In the run with 26 s the machine was so loaded that 8% of the appends failed, and no stacks were kept. In the others, 28 of 39 stacks of a round waited for its PUT, and none for the disk.
 
-In virtual time, 600 logs on a disk with 150 operations a second reach 32 s after a minute and keep rising, against 5.2 s.
+In virtual time, 200 logs on a disk with 50 operations a second reach 20 to 28 s within 30 s, against 5.3 to 6.0 s. With six times the cache in each round, they reach 37 to 52 s.
 
-A new leader has kept nothing, so its first round still reads each log. So does a log's first round after the cache was full.
+A new leader has kept nothing, so its first round still reads each log. With a node killed at 15,000 appends/s, the oldest record was 6 s old in one run. Keeping the frames on followers too would triple the copies and the memory.
