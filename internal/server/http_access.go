@@ -36,6 +36,10 @@ func (s *Server) admitRequests(pattern string, next http.Handler) http.Handler {
 		}
 		if err == nil {
 			err = s.calls.beginCall(connlimit.FindCall(request.Context()), caller, class, weight)
+			if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE {
+				// The connection is beyond the limit. A client's pool would reuse it before its idle, admitted connections.
+				writer.Header().Set("Connection", "close")
+			}
 		}
 		if err != nil {
 			writeRefusal(writer, err)

@@ -139,3 +139,26 @@ func TestHTTPRefusesSecondValueInBody(t *testing.T) {
 		require.Zero(t, f.getAppendCount())
 	})
 }
+
+// A client's pool reuses its latest connection first, so it would prefer a refused one to its idle, admitted ones.
+func TestHTTPConnectionBeyondTheLimitIsNotReused(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		member := newFixture(t).members[1]
+		for statusCode := http.StatusOK; statusCode == http.StatusOK; {
+			transport := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return member.fixture.sockets.Dial(ctx, address)
+			}}
+			defer transport.CloseIdleConnections()
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, member.httpURL+recordsPath, strings.NewReader(appendBody))
+			require.NoError(t, err)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			statusCode = response.StatusCode
+			require.Equal(t, statusCode != http.StatusOK, strings.Contains(string(body), "client connections"), "body=%s", body)
+			require.Equal(t, statusCode != http.StatusOK, response.Close, "statusCode=%d", statusCode)
+		}
+	})
+}
