@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,11 @@ func (n *testNode) pollAndRecord() (hasSockets bool) {
 
 func TestSmallFramesWaitForAPollOrItsEnd(t *testing.T) {
 	runWithPolledLane(t, func(t *testing.T, from, to *testNode, reader *laneReader) {
+		require.NoError(t, reader.source.rawSocket.Control(func(descriptor uintptr) {
+			thresholdBytes, err := syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT)
+			require.NoError(t, err)
+			require.Equal(t, maxPolledBytes, thresholdBytes)
+		}))
 		// The goroutine may take a frame on its way to the network poller, but not each one.
 		index, isPolled := uint64(0), false
 		waitUntil(t, "a poll finds a message", func() bool {
