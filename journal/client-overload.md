@@ -77,3 +77,12 @@ A connection costs a node about 1.1 ms, of which the key exchange is 30% and the
   26 ms without the generator's collections, and 24 ms without any. `-generator-memory` turns the generators' off.
 - **That can be the default.** The one run on 32 cores with it, of b624d173 against 20c15e00, had 15 to 57% of steal on both sides, which fell from run to run. The first use of memory is the suspect.
   Its last pair, at 15%, had 31,000 and 27,400/s of 108,000/s, where 36,000/s were just held. Neither recovered within 5 s. It shows nothing else.
+
+## Independent test
+
+All runs had three real one-core nodes with TLS, on a busy machine, and one Go `net/http` client unless stated.
+
+- **A short stall left HTTP failing, as it also did with ffa0747.** The stall filled the connection limit with connections that then became idle. Later ones got 503, stayed open, and were the first that the client's pool reused.
+  With a limit of 4,096 descriptors at 3,000/s, 360 to 880 appends/s still failed in each second until the run ended, 7 s after a freeze. The refusal now closes its connection, and the failures ended within 2 s of the freeze's end. Each side ran twice.
+- **Shedding.** At 3,000 and 3,500/s, a freeze of 1.5 s caused no `BUSY`. At 4,000/s, one of 2.5 s caused about 500 in two runs of four. At 7,500/s, near the limit, a cold start fell behind for 5 s in two runs of three, and in one of three with 20c15e00.
+- **Rate limits.** 900 Go clients shared a token that is limited to 500/s on each node. They got all of 1,000/s, and 1,500 of 4,000/s.

@@ -48,3 +48,11 @@ The sockets were not tried. Their system calls are raw already, and the entry in
 [leaves its peers' sockets unread](polled-lanes.md) until the next cycle.
 
 The WAL's trailer was left in its own block. Batching took the WAL's bytes per payload byte at 8,000/s from 16.6 to 7.4.
+
+## Independent test of the released processor
+
+In the source of Go 1.26.8, `entersyscallblock` and `exitsyscall` must be called from one frame, with no stack growth between them. `blocking.Call` does that, and the linker checks its stack.
+Its test passes with `-race`, `-cover`, `checkptr` and without optimization. It builds for arm64, which was not run; darwin, 386 and riscv64 build without it.
+136,000 calls at 300 stack depths returned the right bytes beside continuous collections, CPU and goroutine profiles, the tracer and changes of `GOMAXPROCS`. A new Go release needs the same reading.
+
+No test failed when the released `Sync` made another system call, because injected power losses happen above it. One does now. No test tells the released processor from an ordinary call; only the CPU time does.

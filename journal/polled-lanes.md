@@ -41,3 +41,19 @@ The first trial had shown less, and nearly ended the work. One build switched be
 | Polled, with the extra polls | 74; 14.8 | 140; 28 | 52; 10.9 |
 
 That trial changed the variant only once, and the machine drifts by more than the gain. On six nodes that shared four cores, at 20,000/s, an append's system calls fell from 5.9 to 5.0, and its wake-ups from 1.3 to 1.0.
+
+## Independent test
+
+Three real nodes of two cores each took 4,000 appends/s, in cycles, beside records of up to 1 MB. One node at a time had its peer connections reset (`ss -K`), was frozen, killed, stopped or lost power,
+or had a network delay, a limited link or a slow disk. That ran with TLS; without TLS, with everything on two cores; and with the race detector at 1,200/s. Two more runs were rolling upgrades from ffa0747.
+No append was missed, lost or duplicated, the replicas agreed, and no race was reported. SIGTERM took at most 1.2 s.
+
+A generator was killed 22 times at 6,000/s. One append within the next 250 ms took at most 14 ms, and one 300 ms later had a median of 2 ms, so no wake-up was lost.
+The transport's tests passed without the threshold, and now check it.
+
+One append at a time had seemed slower than with ffa0747, in sequential runs on a busy machine. Both clusters then ran at the same time on the same cores, for 2 s each time:
+
+| p50 in ms | ffa0747 | 99bb4dfe |
+|---|---|---|
+| In memory (tmpfs), six runs | 0.157 to 0.166 | 0.168 to 0.177, which is 6 to 7% more in each run; 20c15e00 had 5 to 6% |
+| On a shared disk, five runs | 0.40 to 0.61 | 0.36 to 0.61, between 10% less and 5% more |

@@ -77,3 +77,10 @@ Reading HTTP connections once per period, as for gRPC, gained nothing: 188, 200 
 
 An append stream keeps its worker, so beside 256 publishers every unary call starts on a new stack. Copying stacks was 9.4% of a node that served 2,500 key lookups/s. A read now grows its stack once,
 while it has few frames, which left 5.3%.
+
+## Independent test
+
+A checker sent 140,000 open-loop gRPC and HTTP appends to three real nodes with TLS, during resets, freezes, kills, a power loss, network delay and a slow disk. A tenth had a deadline of 1 to 15 ms, a cancellation,
+a token without the right, or one above its rate limit. Each acknowledged append was stored once at its offset and in real-time order, and no refused one was stored. The checker reported results that were falsified on purpose.
+
+The JSON decoders agreed on 11.8 million bodies: all sequences of up to four tokens at six positions, and damaged base64 of up to 400 bytes. 872,000 of them took the fast path. Its base64 code for arm64 was not run.
