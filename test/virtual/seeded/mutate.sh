@@ -53,7 +53,7 @@ check_mutation 'late cursor update is applied' node/shard/cursors.go \
 	'nextToken, err := s.cursorFence' 'update.FencingToken, update.Producer = nil, nil; nextToken, err := s.cursorFence' late-requests
 # The server and the log's leader each refuse a late keyed append by its send time, so both protections are reverted.
 check_mutation 'late append is proposed' server/log_service.go \
-	'deadline, err := s.computeDeadline' 'request.SendTime = nil; deadline, err := s.computeDeadline' late-requests
+	'if request.SendTime != nil {' 'request.SendTime = nil; if request.SendTime != nil {' late-requests
 check_mutation 'restarted node trusts its old tokens' server/security/revocation.go \
 	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
 check_mutation 'token is checked only on arrival' server/security/revocation.go \
