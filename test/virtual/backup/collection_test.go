@@ -107,7 +107,9 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 		deletedDirectory, trimmedDirectory := formatSegmentDirectory(t, c, "deleted"), formatSegmentDirectory(t, c, "trimmed")
 		_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "deleted"})
 		require.NoError(t, err)
-		time.Sleep(maxLoss)
+		// The last trim waits for a key file and its object. A leader that stops before it has recorded the tail object of that
+		// trim leaves its successor to upload another, which is too young for the last pass.
+		time.Sleep(4 * maxLoss)
 		segments, trimmedBytes := selectObjects(c, "/segments/"), countBytes(selectObjects(c, trimmedDirectory))
 		require.NotEmpty(t, selectObjects(c, deletedDirectory))
 
