@@ -52,3 +52,31 @@ are slower than by copy (30 to 41 s), which wrote no key files. The target has 5
 
 Not measured: three hours of tail objects of 60 nodes. Each node would read 130,000 directories, and about 500,000 small ranges for their keys, and hold about 200 MB of ranges outside its budget until its logs are copied.
 The copy takes one log on each of two workers. It moved about 1,100 small logs a minute on three nodes, and by calculation needs days for a year of the target.
+
+## Independent test
+
+Real processes ran against SeaweedFS 4.18, behind a proxy that could drop all requests, delay them, refuse segment objects, or answer up to a third with 409, 503 or not at all. The checker compared each acknowledged record and offset, repeated
+every 50th idempotency key, and looked for refused appends. It reported the expected losses after `--skip-upload` and `--to-time`. Each case is one run, except for the second and third, which ran three times.
+
+| Case | Result |
+|---|---|
+| 12 logs under load are deleted and undeleted about 180 times in 70 s, half of the deletions interrupted, among kills, pauses and faults of the store | All 89,710 records at their offsets, no refused one stored, and no log left closed |
+| All nodes are killed under load. The restore meets a pause, a kill and, in two runs, a power loss | Exact prefixes, and at most 4.5 s lost. The cursor and the protection were kept |
+| That cluster is lost before it has copied a log, and the first one returns and takes appends. The next restore meets an erased disk during its copy | Nothing mixed. In one run both sources were then deleted, and a fourth cluster was exact too |
+| `--to-time` before the deletion and undelete of a log, with six power losses | Exactly the earlier records |
+| Closed logs lose their majority, and are recovered with the catalog | The deletions ended, and the undeletes were exact |
+| DeleteTopics while the store is down | Refused, and the topic kept serving |
+| 5,000 appends/s on 500 logs, with the store down for 5 minutes and faulty before and after | None of 1,850,000 appends failed, the uploads were current after 7 s, and a restore through the faults had all. No collection was run, so orphans were not counted |
+
+| Found | Fix |
+|---|---|
+| The undelete of `topic-1` added it to a topic that had been created again with one partition | It is refused |
+| `--as other-0` gave a plain log, so a topic whose name was in use could not come back as one | A partition stays one under the same index |
+| An undelete or restore onto a dead majority waited for good, and said nothing | It fails after a minute, and the nodes go on |
+| The forced recovery of a closed log timed out, because its leader had completed the deletion | It succeeds |
+| The repeat of a damaged record's key is stored again, and the command does not warn | Open, as a part of `damaged-origin` |
+
+A voter that a snapshot overtakes can log "snapshot is not ahead of the replica" once. Omitted producers were only reviewed: they are evicted as by a quota, so their retry gets an error.
+
+The 10,000 small logs do not wait for their syncs. 93% of the stacks waited for the disk scheduler, which each replica asks about seven times. In the class of the WAL the restore took 26 s instead of 37, and then waited for listings.
+That was not kept, because a restore into a cluster under load would delay its group commits.
