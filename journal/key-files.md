@@ -205,7 +205,7 @@ Five of nine shorter runs got `BUSY` for the backlog too, and none of four witho
 
 ### The p99, and a restart with 5,000 logs
 
-Both targets are still open. These runs shared their disk with other programs, at a load average of 30 to 45, with all processes on four cores.
+The restart's target is still open. The first runs shared their disk with other programs, at a load average of 30 to 45, with all processes on four cores.
 
 | 5,000 appends/s for 8 s, alternating | p99 without keys, ms | With keys | Of the repeats alone |
 |---|---|---|---|
@@ -216,7 +216,15 @@ The guess was that the 1% of repeats, which read the disk, are the p99. They are
 With that retention a busy log wrote a key file each second, at two syncs and a later removal. Files are now 5 s apart unless memory is short. Its gain is below this machine's noise, and needs an idle one.
 
 With 5,000 logs and 1.5 million recent keys, appends resumed 3.0 to 4.1 s after a clean restart, and up to 4.9 s after a power loss. A node used 3.6 s of CPU time, and had about one core: 20% to load keys, 17% to open stores, 6% to insert
-the keys, and the rest spread thinly. No fix was tried, and two cores for each node were not measured.
+the keys, and the rest spread thinly. A restore now sizes each log's index once, which halved the insertion, from 182 to 203 ns per key to 70 to 113.
+Presizing the loaded keys changed nothing measurable, and was not kept. On four busy cores, the longest wait stayed between 3.3 and 5.3 s with and without either.
+
+Six alternating runs on an idle machine followed, with three nodes on six cores and up to 10% of CPU steal. The first timed out after these measurements, so its steal is unknown.
+
+| | Before that change | After |
+|---|---|---|
+| Longest wait at a power loss, with at least 0.2 s before the start, s | 4.4, 5.8, 4.0 | **3.9, 3.7, 4.3** |
+| p99 of 4 s without keys and with them, beside a million keys, ms | 9.0 and 10.2; 18.9 and 4.6; 5.1 and 5.6 | 6.0 and **7.8**; 6.6 and 7.0; 5.5 and 5.6 |
 
 ### Filters on all replicas, on leaders, or nowhere
 

@@ -22,5 +22,21 @@ A *key object* has the live keys of a range of offsets, in hash order, without t
 ## Left
 
 - The keys after the mark are read from frames: up to 64 MiB or three hours of each log.
-- A restore joins small objects into files of 131,072 keys, and merges those in the background. The busiest log's day begins as about 2,400 files. That was not measured.
+- A restore joins small objects into files of 131,072 keys, and merges those in the background. The busiest log's day begins as about 2,400 files. At the rate below, its 400 million keys would delay its first append by six minutes.
 - A damaged key object fails `weir backup verify` and the restore of its log until it is moved away. Nothing uploads it again.
+
+## Independent test
+
+Three real processes on four busy cores, with segments of 64 KiB and a store in a directory. Three Go clients sent new keys, repeats of any age, conflicts and appends without a key. The checker required one offset for each key,
+one key for each offset, each client's order, and an end offset without room for a copy. After each step it repeated every key. Against an empty log it reported all 14,966 of them.
+
+| Run | Result |
+|---|---|
+| Three rolling upgrades from v0.3.0 with windows of an hour and 7 days, under kills, freezes and power losses. Then a retention of 200 KiB, erased nodes, deleted key files, the restore of a log, an undelete, the loss of all key files, and the restore of the cluster | 37,000 to 45,000 keys each, of both hashes; no wrong answer |
+| In one of them, a forced recovery after all nodes had lost their WALs | Every key kept |
+| 8 million keys of one log, whose records were removed | The restore took 7.6 s and 243 MB of resident memory, and an undelete 5.1 s. 3,300 sampled repeats were duplicates |
+| Windows of 2, 4 and 12 s, with 22 faults, among them frozen majorities | 17,000 records, none stored twice |
+| 13 million keys with `--memory-limit 256MiB`, and a kill of each node | Filters took at most 27 of their 31 MiB, and a node 202 MiB. No miss |
+
+One bug was found. A deletion waited only for segment objects, so a log that was deleted within seconds of its restore, undelete or forced recovery had no key objects. Its undelete warned, and lost the keys of removed records.
+The deletion now waits for them. Six seconds after the restore of 8 million keys, it took 9.6 s.

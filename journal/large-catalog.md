@@ -73,6 +73,24 @@ So the queue was a wrong guess for this p99, which is the fifth slowest of 400 c
 with fsyncs of 20 ms in virtual time, 64 creations now take under 0.64 s, where their commits alone took 1.28 s. On twelve nodes of a loaded machine, one run each, the median during a repair fell from 425 to 39 ms and the p99 from 1.4 to 0.6 s,
 and the CPU after a loss from 5.5 to 4.2%. The status beside a frozen node was not changed: it waits for half of a timeout that is 1.4 s at 60 nodes.
 
+### The slow creations
+
+Both suspects were wrong. On eight nodes with 14,000 logs, the slow calls were spread over the whole run, and timers around each step of a creation showed two waits:
+
+| Wait | Cause | Now |
+|---|---|---|
+| For the leader, 75 ms on average | The first voter asks for pre-votes at its start. Voters that have not started abstain, and it then waited for a campaign interval of 50 to 100 ms | In term 0, it asks again after 6, 12 and 25 ms. With unequal disks in virtual time, the slowest creation took 114 ms before, and under 60 after |
+| For the calling node, 54 ms on average | A voter of the catalog pauses after each save, and only a log of its own ended that pause | A creation waits only for the hosts. The calling node has the change in memory |
+
+Together they lowered the calls of over 60 ms, outside the statuses, from 9 and 26 of 300 to 1 and 0.
+With 100,000 logs on 60 nodes and 32 cores, alternately, the p99 of 300 creations was 379 and 158 ms before, at 5 and 3% of CPU steal; a third run timed out. After, it was 57, **105** and 94 ms, at 0.3, 10 and 1.5%.
+While a node is frozen, the creations of the half second in which a node first probes it still take 0.52 s.
+
+### The status beside a frozen node
+
+The slow status was not the half timeout. A peer's first answer may precede its suspicion, just after the freeze or after a loan has made it a peer. The survey then waited for the whole timeout, and for a relay through that peer: 1.6 to 2.2 s on 5 and 12 nodes.
+After half of the timeout it now asks those peers again. The slowest of five statuses during the loans then took 0.64 s instead of 2.2, in one run each on 12 nodes; 60 were not measured. A node without any replica has no peers, and still gets the whole timeout until its connection fails.
+
 ## The status that stayed degraded
 
 With 100,000 logs on six nodes that shared two cores, v0.3.0 was ready 3.8 s after a restart, but healthy only after 32 s. The problems were "does not answer" for nodes
@@ -117,3 +135,8 @@ The smaller share of keys broke the rolling upgrade, because keys reach no file 
 | **13/64: with the unused shares of filters and uploads** | 0 | 230,229; 235 MiB |
 
 With 30 MB of keys, the last missed 6,163 in the three seconds after the version rose, and reached 255 MiB. A run with the first budget, 42 MB of keys and 4,000 logs reached 262 MiB.
+
+A later test upgraded with 37 and 41 MiB of keys under 10,000 keyed appends/s. Neither run missed an append, but the second reached **265 MiB** on one node. So the budget cannot grow, and no fix was tried.
+
+The group commit took 5,800 creations on five real processes, twelve at a time for five names, through one or all nodes, a quarter with a timeout of 5 ms. Kills, freezes, power losses and, in one of two runs, the upgrade from v0.3.0 overlapped them.
+Each call had its own retention, which showed whose log existed. Every success had created exactly its logs, and no refused call any. With reused reports, the status named a frozen node and its degraded logs at once, and all its replicas were replaced.
