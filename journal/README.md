@@ -135,6 +135,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The measurements behind the published figures](final-measurements.md)
 - [Tails, loans and key files on an otherwise idle machine](quiet-runs.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [Figures from before v0.3.0](figures-before-v0.3.0.md)
 
 ## Tests
 

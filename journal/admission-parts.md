@@ -92,7 +92,7 @@ The thresholds are fewer and each has one owner, but nearly every part above has
 
 ## Final runs
 
-[docs/performance.md](../docs/performance.md#overload-and-slow-disks) has the table, from other machines than those above. They were slower: offered
+[docs/performance.md](figures-before-v0.3.0.md#overload-and-slow-disks) has the table, from other machines than those above. They were slower: offered
 42,000/s they took 36,800 and 33,900, where the first set took 47,000.
 
 - **Goodput short of CPU is missed.** Three runs at 110,000/s gave 32,400, 31,300 and 26,900. The excess must still pass the tunnel and TLS before it is

@@ -149,3 +149,26 @@ reads and answers an append stream with failures less often, which makes a refus
 - `s3-small-limits` also limits the slow node's disk for a third of the run. Otherwise each snapshot ends within milliseconds, and few pauses overlap.
 - In `overload`, the generator needs about one core per 100,000 appends/s. Without spare cores it takes them from the nodes. Each step reports how many it used. The goodput is compared with two peaks: the best step of 6 s, and the best step that lasts as long as the overload. A last step offers that rate again: if it falls short too, the disk has slowed down.
 - In `snapshot-rate`, the source reads from the disk that the receiver writes to, unless `-data-dir` names three disks.
+
+## Known issues with their figures
+
+The rows of `docs/known-issues.md` were cut to their trigger and workaround. These had figures or attempts from several files.
+
+- **slower-than-v0.3.0.** On three one-core nodes, 3,000 Go clients of v0.3.0 [missed 0.1 to 0.2% of their first second's appends](client-cpu.md#test-on-real-processes), and none with v0.3.0's nodes. With 300 publishers on busy nodes, the p99 is [a quarter or more higher](../docs/performance.md#many-publishers) than with v0.3.0; the cause is not known. Unconfirmed, from one run each: 12 publishers [missed at 108,000 appends/s](entry-nodes.md#results), which v0.3.0 held on the same six nodes. The repair of 4 GiB of deleted segments [took 83 s instead of 76](regression-scripts.md#the-regression-a-slower-repair), and 49 s of CPU time instead of 30. At 40,000 appends/s, the scenarios `s1-many-logs` and `s3` miss no deadline, but their p99 during the fault is [10 to 25](quiet-runs.md#the-main-job) and [9 to 11 ms](needed-replicas.md#the-pace-of-imports), against 8 to 18 and 6 to 7 with v0.3.0 and a target of 10. It is already 2 ms higher without a fault. 64 callers that wait for each result get [7% fewer appends, with a p99 of 4.2 ms instead of 3.6](../docs/performance.md#cpu-time-per-append).
+- **slower-reads.** Two kinds of read are slower than in v0.3.0. Near their highest rate, three one-core nodes [served 55 to 100% of 15,000 lookups/s](client-cpu.md#test-on-real-processes) beside appends, where v0.3.0 served 40 to 100%, mostly all, but delayed the appends more. Repeat a read that gets `BUSY`. A warm read or key lookup beyond a log's newest four segments [takes about six times as long](store-format.md#the-manifest), because it opens their files.
+- **catch-up-latency.** Beside a Kafka consumer that read 2 GB from the disk, the writers' p99 was [57 ms in one run of three](compressed-batches.md#against-kafka), and 10 ms in the others. The cause is unknown. One partition was fetched at about 40% of Kafka's rate. [Reading ahead](compressed-batches.md#reading-ahead) has since added 44%, but was not compared with Kafka.
+- **overload-recovery.** At three times their highest rate, about half of the misses of Go publishers [are timeouts](client-overload.md#the-rows-of-the-target) instead of `BUSY`, and after a heavier overload their latency needs 3 s to recover. 3,000 Go clients of v0.3.0 got a third of the highest rate, and missed for over 10 s if they restarted together with TLS; neither was measured again. Use the current Go client.
+- **journal-19.** 3,000 Go publishers that start or restart together with TLS [can miss appends in their first second](entry-nodes.md#left), while the nodes compute their handshakes. On 60 machines at 100,000 appends/s, 300 and 3,000 publishers [missed several hundred](../docs/performance.md#many-publishers) in their first 15 s. Stagger their starts, and repeat with idempotency keys.
+- **journal-17.** A repair on 981 machines stalled logs for 9.1 s before v0.1.0. With a million modelled logs and one core, the loss of a zone [still delays appends for up to 1.2 s](large-catalog.md#a-million-logs), one run in three missed 0.06% of them, and two minutes repaired at most 7% of the logs. Give the catalog's voters more cores.
+- **journal-21.** Connections and calls have limits, but no [share](../docs/limits.md#shares-of-memory), so several kinds of load at their limits together may exceed a small `--memory-limit`. With the larger shares of v0.3.0 they reached 158 of 128 MiB, which was not measured again. [A fix was undone](bug-journal-21-uncharged-memory.md). Keep the default.
+- **keyed-backlog.** With `--memory-limit 1GiB` on a disk that other programs load, 100,000 keyed appends/s of 16 bytes on each node [got `BUSY` for the backlog](key-files.md#on-real-processes) in half of the runs, and appends without keys in none. Two runs on an idle machine got none. Keep the default limit.
+- **slow-spare.** `has_spare` counts a voter whose disk or link is too slow for the load. After another loss, a standby on a disk of 1.6 times the write rate [refused 28% of the appends](standby.md#independent-test) (`TestSpareOnASlowDiskCarriesTheLoadAfterAnotherLoss`). With 2.8 times, most appends missed for 8 s after a power loss on all nodes, and with 12 logs up to 346 missed after a kill. Replace the disks of a node that goes on standby.
+- **slow-history.** A voter on a busy disk follows the log, and gains almost no history, for a second after each start and while it cannot reach another voter. With a kill and a partition, 1.7 GB [took 1.5 times the ideal time](standby.md#results), and 1.2 with v0.3.0, which had no spare meanwhile. With 12 logs, the two busiest [were still on standby](standby.md#independent-test) after four times that time.
+- **paused-slow-disk.** A second fault can stop logs for over 5 s if it finds a slow disk's replicas behind and [not yet lent](needed-replicas.md#after-the-slack-has-ended). Beside a disk of 1.5 MB/s, a lost zone [stopped them for 9 to 17 s](needed-replicas.md#a-disk-that-is-too-slow-for-the-wal) if that was in the first 11 s of the slowdown, and up to half of the misses were timeouts (`TestLostZoneBesideAVerySlowDiskStopsNoLogForFiveSeconds`). Decommission a node whose disk is too slow for its load.
+- **returning-node.** What a repair has copied before the node returns is wasted. One that returned 2.6 s into a repair of 5 s had [47% of its data copied](loans.md#results), 5% of it after its return, against a target of 25%. Raise `--repair-after` before a long maintenance.
+- **cursor-budget.** A node's cursors [share 1/128 of `--memory-limit`](../docs/limits.md#shares-of-memory). With 5 GiB and 100,000 logs on every node, new cursors got `BUSY` from 188,630 on, below two for each log. Add nodes or memory.
+- **unlinked-prefix.** Intact records before damage in a log's unconverted first segment are withheld if no WAL is left, or only a checkpoint of v0.2.0 or earlier, although v0.3.0 served them (`TestFirstRecordsBeforeDamageAreExportedWithoutAWAL`). `weir log recover` counts those that it leaves out, and refuses `--from` for a node that has no others. A recovery or a forced deletion archives them, and `archive export --unverified` prints them. [Serving them would also serve another log's block](seeded-coverage.md#unconverted-segments).
+- **unapplied-holder.** If a log loses both other nodes during a loan, `log recover` must choose between the old records of the returned node and the new ones of the tail. It does so even if the two have all records, when that node stopped within seconds of the last append before the loan (`TestRecoveryJoinsATailWithTheUnappliedEntriesOfAHolder`). It refuses without `--from`, and archives the other part. Choose the returned node, and export the tail's archive.
+- **two-lossy-replicas.** With 20% packet loss on two of five replicas, a few appends miss in about one run of 2,000. That fails the unmarked `TestTwoSlowReplicasOfFiveCauseNoMiss`. [The cause is unknown](bug-two-lossy-replicas.md). Appends also missed while two nodes could send neither to the client nor to some of their peers.
+- **subscribers-9.** A Kafka group cannot fetch or commit a partition's offset while a network partition separates its coordinator from that log's majority (`TestGroupFetchesOffsetsAcrossANetworkPartition`). Consumers that start or commit synchronously, and KafkaJS, wait until it ends. A client with partitions on both sides may find the leaders of only one.
+- **transfers-3.** If all fsyncs take about 600 ms or more, appends wait for over 10 s after a leader's failure, and many fail (`TestFailoverOnVerySlowDisksTakesAtMostFiveSeconds`). [The cases up to 500 ms are fixed](needed-replicas.md#hand-overs-on-slow-disks).
