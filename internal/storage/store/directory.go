@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -57,7 +56,9 @@ type Name struct {
 
 // Directory holds the stores of all logs on a node.
 type Directory struct {
-	options    Options
+	options Options
+	// pathPrefix followed by a name is filepath.Join of options.Path and that name.
+	pathPrefix string
 	files      fileCache
 	writeback  writeback
 	staging    stagingPool
@@ -99,12 +100,13 @@ func OpenDirectory(options Options) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		options:  options,
-		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened: map[ids.LogID]map[uint64][]segmentName{},
-		pieces:   map[ids.LogID]logPieces{},
-		staging:  newStagingPool(options.BufferBytes),
-		spares:   recycledFilePool{fs: options.FS, path: options.Path},
+		options:    options,
+		pathPrefix: strings.TrimSuffix(filepath.Join(options.Path, "x"), "x"),
+		files:      fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened:   map[ids.LogID]map[uint64][]segmentName{},
+		pieces:     map[ids.LogID]logPieces{},
+		staging:    newStagingPool(options.BufferBytes),
+		spares:     recycledFilePool{fs: options.FS, path: options.Path},
 	}
 	d.writeback.scheduler = options.Scheduler
 	d.writeback.limitBytes.Store(options.BufferBytes)
@@ -118,12 +120,12 @@ func OpenDirectory(options Options) (*Directory, error) {
 			d.adoptKeyFile(fileName)
 			continue
 		}
-		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {
+		if suffix == dataSuffix {
+			d.addUnopened(name, segment)
+		} else if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {
 			if err := options.FS.Remove(filepath.Join(options.Path, fileName)); err != nil {
 				return nil, err
 			}
-		} else if suffix == dataSuffix {
-			d.addUnopened(name, segment)
 		}
 	}
 	for _, fileName := range fileNames {
@@ -164,12 +166,16 @@ func compareBytes(a, b Position) int { return cmp.Compare(a.Byte, b.Byte) }
 // getSegmentPath returns the path of a segment's files without their suffix.
 func (d *Directory) getSegmentPath(name Name, segment segmentName) string {
 	start := segment.start
-	stem := fmt.Sprintf("%x-%x-%x-%x-%x-%x",
-		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash)
-	if segment.salt != noSalt {
-		stem += "-" + strconv.FormatUint(uint64(segment.salt), 16)
+	fields := []uint64{uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash, uint64(segment.salt)}
+	if segment.salt == noSalt {
+		fields = fields[:len(fields)-1]
 	}
-	return filepath.Join(d.options.Path, stem)
+	// A lookup calls this for each segment, so it avoids fmt and filepath.Join.
+	path := append(make([]byte, 0, 256), d.pathPrefix...)
+	for _, field := range fields {
+		path = append(strconv.AppendUint(path, field, 16), '-')
+	}
+	return string(path[:len(path)-1])
 }
 
 func parseFileName(fileName string) (name Name, segment segmentName, suffix string, ok bool) {

@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/storage/manifest"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
-	// A lookup examines as many retired segments at a time as it has passed, up to maxFilterBatch. So a recent key costs no more.
-	maxFilterBatch = 256
+	// A lookup examines filterBatchFactor times as many retired segments at a time as it has passed, up to maxFilterBatch. So the cost
+	// of a key stays proportional to its age.
+	filterBatchFactor, maxFilterBatch = 4, 2048
 	// maxFilterReaders bounds the indexes that one lookup reads concurrently.
 	maxFilterReaders = 16
 )
@@ -30,6 +32,7 @@ func (s *Store) listRetiredBefore(end Position, firstOffset uint64, count int) (
 		if err != nil {
 			return err
 		}
+		entries = make([]manifest.Entry, 0, min(count, high))
 		return m.Scan(max(high-count, 0), high, func(entry manifest.Entry) bool {
 			if entry.End.Offset > firstOffset {
 				entries = append(entries, entry)
@@ -44,49 +47,75 @@ func (s *Store) listRetiredBefore(end Position, firstOffset uint64, count int) (
 	return entries
 }
 
-// findKeylessSegments returns the starts of those of entries whose intact index does not have keyHash, by their end bytes.
-func (s *Store) findKeylessSegments(entries []manifest.Entry, keyHash uint32) map[uint64]Position {
+// retiredSealedFile is a sealedFile that bypasses the cache of handles.
+type retiredSealedFile struct{ vfs.File }
+
+func (f retiredSealedFile) readAt(buffer []byte, offset uint64) ([]byte, error) {
+	count, err := f.ReadAt(buffer, int64(offset))
+	return buffer[:count], err
+}
+
+func (retiredSealedFile) newSectionError(int) error { return ErrCorrupt }
+
+// isKeyAbsent reports whether the sealed index of entry proves that its segment lacks keyHash. It opens that file once, and creates no
+// segment. The checksums bind the file to entry, so a concurrent removal or rewrite can only make the result false.
+func (s *Store) isKeyAbsent(entry manifest.Entry, keyHash uint32) bool {
+	name := getEntryName(entry)
+	s.mutex.RLock()
+	isPinned := s.retired.pinned[name.start.Byte] != nil
+	s.mutex.RUnlock()
+	if isPinned || name.salt == missingSalt {
+		return false
+	}
+	handle, err := s.directory.options.FS.Open(s.directory.getSegmentPath(s.name, name)+sealedSuffix, vfs.ReadOnly)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = handle.Close() }() // Nothing was written.
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	x := sealedIndex{segmentName: name, end: Position(entry.End), file: retiredSealedFile{handle}}
+	// A read beyond the end of the file would take a second system call.
+	x.prefix, err = x.file.readAt(buffer.resize(minSealedIndexSize), 0)
+	if err != nil {
+		return false
+	}
+	keys, err := x.findKeys(keyHash)
+	return err == nil && len(keys) == 0
+}
+
+// findKeylessSegments returns the result of isKeyAbsent for each of entries.
+func (s *Store) findKeylessSegments(entries []manifest.Entry, keyHash uint32) []bool {
 	isKeyless := make([]bool, len(entries))
 	var nextIndex atomic.Int64
 	var readers sync.WaitGroup
 	for range min(len(entries), maxFilterReaders) {
 		readers.Go(func() {
 			for index := int(nextIndex.Add(1)) - 1; index < len(entries); index = int(nextIndex.Add(1)) - 1 {
-				s.mutex.RLock()
-				retired := s.loadRetired(entries[index])
-				isIndexed := retired.isSealed && retired.salt != missingSalt
-				s.mutex.RUnlock()
-				if isIndexed {
-					keys, err := retired.findKeys(Position(entries[index].End), keyHash)
-					isKeyless[index] = err == nil && len(keys) == 0
-				}
+				isKeyless[index] = s.isKeyAbsent(entries[index], keyHash)
 			}
 		})
 	}
 	readers.Wait()
-	starts := make(map[uint64]Position, len(entries))
-	for index, entry := range entries {
-		if isKeyless[index] {
-			starts[entry.End.Byte] = Position(entry.Start)
-		}
-	}
-	return starts
+	return isKeyless
 }
 
 // searchSegments searches up to about maxSegments below limit, newest first, and returns the offset down to which it has searched.
 func (k *keySearch) searchSegments(limit Position, maxSegments int) (searchedOffset uint64, err error) {
 	s, end := k.store, limit
-	// The segments from batchStartByte on have been examined, and keylessStarts has those to pass.
-	var keylessStarts map[uint64]Position
-	batchStartByte := limit.Byte
+	// entries has the examined segments that the search has not passed, newest first.
+	var entries []manifest.Entry
+	var isKeyless []bool
 	for count := 0; end.Offset > k.From && !k.isFull && (count < maxSegments || end.Offset == limit.Offset); count++ {
-		if end.Byte <= batchStartByte && count > residentSegmentCount {
-			if entries := s.listRetiredBefore(end, k.From, min(count, maxFilterBatch)); len(entries) > 0 {
-				keylessStarts, batchStartByte = s.findKeylessSegments(entries, hashKey(k.key)), entries[len(entries)-1].Start.Byte
-			}
+		for len(entries) > 0 && entries[0].End.Byte > end.Byte {
+			entries, isKeyless = entries[1:], isKeyless[1:]
 		}
-		if start, isKeyless := keylessStarts[end.Byte]; isKeyless {
-			end = start
+		if len(entries) == 0 && count > residentSegmentCount {
+			entries = s.listRetiredBefore(end, k.From, min(filterBatchFactor*count, maxFilterBatch, max(maxSegments-count, 1)))
+			isKeyless = s.findKeylessSegments(entries, hashKey(k.key))
+		}
+		if len(entries) > 0 && isKeyless[0] && Position(entries[0].End) == end {
+			end = Position(entries[0].Start)
 			continue
 		}
 		v, err := s.findPreviousView(limit, end)

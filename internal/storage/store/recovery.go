@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -25,16 +26,22 @@ func (s *Store) recoverSegments(durable Position, lastBlock []byte) error {
 				continue
 			}
 		}
-		s.segments = all[: i+1 : i+1]
-		var next Position
-		if hasSuccessor {
-			next = all[i+1].start
+		// recoverActive may append a segment. It takes the successor's element, because a copy for each would take quadratic time.
+		s.segments = all[: i+1 : min(i+2, len(all))]
+		if !hasSuccessor {
+			return s.recoverActive(durable, Position{}, lastBlock)
 		}
-		if err := s.recoverActive(durable, next, lastBlock); err != nil {
+		successor := all[i+1]
+		err := s.recoverActive(durable, successor.start, lastBlock)
+		isConnected := err == nil && current.end == successor.start
+		if !isConnected {
+			s.segments = slices.Clone(s.segments)
+		}
+		all[i+1] = successor
+		if err != nil {
 			s.segments = all
 			return err
-		}
-		if hasSuccessor && current.end == all[i+1].start {
+		} else if isConnected {
 			continue
 		}
 		for _, unconnected := range all[i+1:] {

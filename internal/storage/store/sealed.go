@@ -23,6 +23,8 @@ const (
 	// The index of frames of version 2 has two more sections, before all others.
 	descriptorSection, filterSection = -2, -1
 	sectionTableSize                 = 4 * (sectionCount - descriptorSection + 1)
+	// minSealedIndexSize is that of an index whose sections are all empty.
+	minSealedIndexSize = 4*(sectionCount+1) + checksumSize*sectionCount
 
 	// longIndexVersion is for frames of version 1 in a segment longer than keyOffsetModulus, whose key hashes are wrong in
 	// version 1. sealedIndexVersion is for frames of version 2.
@@ -129,30 +131,62 @@ func (n segmentName) findSection(prefix []byte, section int) (low, high uint64) 
 	return uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:]))
 }
 
+// sealedFile reads the sealed index of one segment.
+type sealedFile interface {
+	// readAt returns the part of buffer that it filled.
+	readAt(buffer []byte, offset uint64) ([]byte, error)
+	newSectionError(section int) error
+}
+
+// segmentSealedFile is the sealedFile of a segment.
+type segmentSealedFile struct{ *segment }
+
+func (f segmentSealedFile) readAt(buffer []byte, offset uint64) ([]byte, error) {
+	return f.sealed.readAt(buffer, offset)
+}
+
+// sealedIndex verifies and decodes the sections of file.
+type sealedIndex struct {
+	segmentName
+	end  Position
+	file sealedFile
+	// prefix is the unverified beginning of file, with at least sectionTableSize bytes.
+	prefix []byte
+}
+
+func (s *segment) openSealedIndex(end Position) (sealedIndex, error) {
+	prefix, err := s.loadPrefix()
+	return sealedIndex{s.segmentName, end, segmentSealedFile{s}, prefix}, err
+}
+
 // readSectionBody returns the verified content of a section, in buffer.
 func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
-	data, err := s.loadPrefix()
+	x, err := s.openSealedIndex(end)
 	if err != nil {
 		return nil, err
 	}
-	low, high := s.findSection(data, section)
+	return x.readSectionBody(section, buffer)
+}
+
+func (x sealedIndex) readSectionBody(section int, buffer *scratchBuffer) (data []byte, err error) {
+	low, high := x.findSection(x.prefix, section)
 	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
-	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
-		return nil, s.newSectionError(section)
+	if high < low+checksumSize || high-low > 8*(x.end.Byte-x.start.Byte)+sectionTableSize {
+		return nil, x.file.newSectionError(section)
 	}
-	if high <= uint64(len(data)) {
-		data = append(buffer.resize(0), data[low:high]...)
+	if high <= uint64(len(x.prefix)) {
+		data = append(buffer.resize(0), x.prefix[low:high]...)
 	} else {
-		data, err = s.sealed.readAt(buffer.resize(high-low), low)
+		data, err = x.file.readAt(buffer.resize(high-low), low)
 	}
 	if err != nil {
 		return nil, err
 	} else if uint64(len(data)) < high-low {
-		return nil, s.newSectionError(section)
+		return nil, x.file.newSectionError(section)
 	}
 	body := data[:len(data)-checksumSize]
-	if xxh3.HashSeed(body, s.getSectionSeed(end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
-		return nil, s.newSectionError(section)
+	if xxh3.HashSeed(body, x.getSectionSeed(x.end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
+		return nil, x.file.newSectionError(section)
 	}
 	return body, nil
 }
@@ -174,30 +208,34 @@ func (s *segment) readDescriptor(end Position) (manifest.Entry, error) {
 	return entry, err
 }
 
-// isKeyFiltered reports whether the filter excludes keyHash. It only uses a filter that shares the disk block of the table,
-// because a larger one costs more than the bucket.
-func (s *segment) isKeyFiltered(end Position, keyHash uint32, buffer *scratchBuffer) (bool, error) {
-	if !s.salt.hasVersion2() {
+// isKeyFiltered reports whether the filter excludes keyHash. It only uses a filter that is in the prefix, because a larger one
+// costs more than the bucket.
+func (x sealedIndex) isKeyFiltered(keyHash uint32, buffer *scratchBuffer) (bool, error) {
+	if !x.salt.hasVersion2() {
+		return false, nil
+	} else if _, high := x.findSection(x.prefix, filterSection); high > uint64(len(x.prefix)) {
 		return false, nil
 	}
-	prefix, err := s.loadPrefix()
-	if err != nil {
-		return false, err
-	} else if _, high := s.findSection(prefix, filterSection); high > uint64(len(prefix)) {
-		return false, nil
-	}
-	filter, err := s.readSectionBody(end, filterSection, buffer)
+	filter, err := x.readSectionBody(filterSection, buffer)
 	return err == nil && !mayContainKey(filter, keyHash), err
 }
 
 // findKeys returns the distinct entries of a sealed segment that have keyHash, in stream order.
-func (s *segment) findKeys(end Position, keyHash uint32) (keys []keyEntry, err error) {
-	buffer := acquireScratchBuffer()
-	defer buffer.release()
-	if isFiltered, err := s.isKeyFiltered(end, keyHash, buffer); isFiltered || err != nil {
+func (s *segment) findKeys(end Position, keyHash uint32) ([]keyEntry, error) {
+	x, err := s.openSealedIndex(end)
+	if err != nil {
 		return nil, err
 	}
-	body, err := s.readSectionBody(end, getBucket(keyHash), buffer)
+	return x.findKeys(keyHash)
+}
+
+func (x sealedIndex) findKeys(keyHash uint32) (keys []keyEntry, err error) {
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	if isFiltered, err := x.isKeyFiltered(keyHash, buffer); isFiltered || err != nil {
+		return nil, err
+	}
+	body, err := x.readSectionBody(getBucket(keyHash), buffer)
 	for ; len(body) >= 8; body = body[8:] {
 		if key := keyEntry(binary.LittleEndian.Uint64(body)); key.keyHash() == keyHash &&
 			(len(keys) == 0 || keys[len(keys)-1] != key) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,9 +31,9 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 	if flags&Direct != 0 {
 		directFlag = openDirectFlag
 	}
-	file, err := os.OpenFile(path, osFlags|directFlag, 0o600)
+	file, err := openRegularFile(path, osFlags|directFlag)
 	if directFlag != 0 && errors.Is(err, unix.EINVAL) {
-		file, err = os.OpenFile(path, osFlags, 0o600)
+		file, err = openRegularFile(path, osFlags)
 	}
 	if err != nil {
 		return nil, err
@@ -49,6 +50,18 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 	return osFile{file}, nil
 }
 
+// openRegularFile is os.OpenFile without the attempt to register the file with the poller, which costs five system calls.
+func openRegularFile(path string, osFlags int) (*os.File, error) {
+	for {
+		fd, err := unix.Open(path, osFlags|unix.O_CLOEXEC, 0o600)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
 func (osFS) MkdirAll(directory string) error      { return os.MkdirAll(directory, 0o700) }
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 func (osFS) Link(oldPath, newPath string) error   { return os.Link(oldPath, newPath) }
@@ -56,14 +69,15 @@ func (osFS) Remove(path string) error             { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error          { return os.RemoveAll(path) }
 
 func (osFS) List(directory string) ([]string, error) {
-	entries, err := os.ReadDir(directory)
+	file, err := os.OpenFile(directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
-	names := make([]string, len(entries))
-	for i, entry := range entries {
-		names[i] = entry.Name()
+	names, err := file.Readdirnames(0)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
 	}
+	slices.Sort(names)
 	return names, nil
 }
 
