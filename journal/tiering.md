@@ -88,11 +88,51 @@ the writers, since each waits for a checkpoint. With steps of 32,768, at 5,000 a
 
 ## Lookups
 
-A lookup is linear: about 6 µs for each local segment with a warm cache, down from 17 since 16 goroutines read the filters, and two requests for each object, 64 at a time. Calculated for 50 ms, that is
+A lookup is linear: about 8 µs of CPU for each local segment with a warm cache, which 16 goroutines share, and two requests for each object, 64 at a time. Calculated for 50 ms, that is
 10 GB of history a second. The table above meets the target only because its segments are tiny. A real million is 4 million objects.
 
 A lookup now runs in parts, so it keeps its deadline and lets other reads pass. Making it fast needs a second level: one object for each group with the filters of its objects, partitioned by
 key hash, so that one ranged request covers 16 GiB. That is not built.
+
+### The cost of a local segment
+
+The manifest has no filters, so a lookup opens the index of each segment. The profile had 37% in the kernel, 16% in building a segment with four file objects, and 12% in the attempt of `os.OpenFile` to
+register a regular file with the poller. It now opens only the index, once instead of twice for a large one, with four system calls. Half of what remains is in the kernel.
+
+| 292,000 segments on a tmpfs, four cores beside other load, alternating | CPU for each lookup | Oldest key | Absent key, the slower of two |
+|---|---|---|---|
+| Before | 4.1, 3.7, 3.9 s | 2.20, 1.93, 1.13 s | 1.71, 1.85, 1.09 s |
+| After | 2.0, 2.0, 2.2 s | 1.18, 0.62, 0.78 s | 1.00, 0.56, 0.75 s |
+
+Batches of up to 2,048 segments instead of 256 cut the lookup's serial part from 0.3 to 0.07 s, but gained no time that the noise would show. `bench/history` on two shared cores now takes 2.4 s instead of 5.15, and passes; its restart took 1.99 s. It ran once.
+
+The manifest's 24 spare bytes could hold a filter. That was not built: it would only exclude segments with a few dozen keys, such as those of this benchmark. So a cold disk still takes one or two random reads for each
+segment, and 250,000 of those cannot end in a second. That needs the same second level as the objects, and was not measured.
+
+A restart right after the load took 3.1 and 3.8 s. The recovery copied the list of segments for each one that had no index yet, which is quadratic. It no longer does.
+
+| A million segments in one log, with a directory as the store; four cores, tmpfs, default memory | First append after a kill | Oldest key | Absent key |
+|---|---|---|---|
+| 223,000 to 224,000 local, load average 17 | 0.91, 0.82, 0.89 s | 0.85, 0.79, 0.75 s | 0.51 to 0.65 s |
+| 225,000 to 235,000 local, each after 10 s of further load | 1.25, 1.33, 1.87 s | 0.72, 0.96, 1.24 s | 0.56 to 0.94 s |
+| Another run: 302,000 local and then twice 265,000, load average 133 on 32 cores | 2.22, 1.73, 1.71 s | 2.50, 1.84, 1.44 s | 1.06 to 2.03 s |
+
+Neither run missed any of its first 1,008,000 appends, with a p99 of at most 14 ms, a live heap of at most 210 MiB, and CPU steal below 1%. So the second for a lookup holds only with a warm cache and about four free cores.
+
+## An outage of the store
+
+Three nodes with `--segment-bytes 64KiB --local-history-bytes 0` took 1,000 appends/s in eight logs for 440 s, on two cores with SeaweedFS, a proxy and the client. From second 75 the store was paused for 150 s, and then its
+port refused connections for 150 s. All the while the proxy injected faults: 28 of 409, 911 of 503 (half of them after the effect) and 453 lost responses in 9,055 requests. To reach a collection, that build had
+a `SegmentAge` of 40 s and a collector's `Interval` of 10 s. It ran once, with no CPU steal.
+
+| Check | Result |
+|---|---|
+| Misses | None of 440,000, with a p99 of 13 ms. All were read back, and `weir verify` and `weir backup verify` passed |
+| Gaps | None between the segment objects. Each node held 185 MB at the end of the outage, and evicted it afterwards |
+| Orphans | No tail object was left. **Five of 208 segment objects were redundant**, with 12 MB beside 262 MB. Four probes had not reached the day after which they are deleted |
+
+So the target of no orphan is missed. Those uploads took effect but failed for the leader, which then uploaded a longer range. They stay until their records expire, and reads compare the overlap.
+Deleting one is not built. It needs a proof that the covering object is intact and has a checkpoint, since the collector may have deleted tail objects on the evidence of the shorter one.
 
 ## Lost and damaged objects
 
