@@ -15,6 +15,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -160,12 +161,25 @@ func (c *copyChecker) checkCopies() error {
 		}
 		c.holders[tail] = former[tail]
 		for _, member := range configuration.Members() {
-			if node := hosts[member]; hasRecord(node) && !slices.Contains(c.holders[tail], node) {
+			if node := hosts[member]; hasRecord(node) && !slices.Contains(c.holders[tail], node) && c.hasAccepted(node, offset) {
 				c.holders[tail] = append(c.holders[tail], node)
 			}
 		}
 	}
 	return nil
+}
+
+// hasAccepted reports whether node's WAL may cover offset. Otherwise its files are those of a transfer that it has not
+// installed, which is no copy: a restart discards it.
+func (c *copyChecker) hasAccepted(node *virtual.Node, offset uint64) bool {
+	state, err := readLogState(node.Disk, c.log)
+	if err != nil || state == nil {
+		return true
+	}
+	saved, _ := checkpoint.Decode(state.Checkpoint)
+	applied, err := sequencer.DecodeAppliedState(saved.Sequencer)
+	isAppend := func(entry raft.Entry) bool { return entry.Kind == raft.EntryClient }
+	return err != nil || applied.NextOffset() > offset || slices.ContainsFunc(state.Entries, isAppend)
 }
 
 // readConfiguration returns the configuration of the most up-to-date log, and the node of each replica that has one.
