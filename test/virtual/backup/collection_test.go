@@ -108,7 +108,7 @@ func TestDeletedAndExpiredRecordsStayForTheRestoreWindow(t *testing.T) {
 		_, err := c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "deleted"})
 		require.NoError(t, err)
 		// The last trim waits for a key file and its object. A leader that stops before it has recorded the tail object of that
-		// trim leaves its successor to upload another, which is too young for the last pass.
+		// trim leaves its successor to upload another, which stays for bucket.SegmentAge.
 		time.Sleep(4 * maxLoss)
 		segments, trimmedBytes := selectObjects(c, "/segments/"), countBytes(selectObjects(c, trimmedDirectory))
 		require.NotEmpty(t, selectObjects(c, deletedDirectory))
