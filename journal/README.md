@@ -144,6 +144,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Progress, restores and retention in the seeded runs](seeded-coverage.md)
 - [Checking client histories](fault-checker.md)
 - [Long fault runs and the membership targets](fault-runs.md)
+- [The whole target as one scenario, and the duration of the tests](whole-target.md)
 - [Tests that failed only under load](test-scheduling.md)
 - [The bug scripts of v0.3.0 on the new formats](regression-scripts.md)
 

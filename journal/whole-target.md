@@ -1,0 +1,42 @@
+# The whole target as one scenario
+
+Each part of the target had its own benchmark, and none ran keys, many publishers, idle logs, readers, uploads and overlapping faults together.
+The scenario must run on one machine and on many, and must kill and erase nodes there.
+
+| Option | Why not, or why |
+|---|---|
+| Extend `test/fault` | It owns its node processes, and keeps its history in one process |
+| A driver that reaches the machines through a remote shell | It needs credentials and a second implementation for one machine |
+| Every machine follows one schedule by its own clock | Chosen: `bench/target`. One machine is the case in which all hosts are equal |
+
+The schedule cannot wait for an event, so `-preparation`, `-repair` and `-verification` need slack. Each generator creates its own token with a node's certificate, so no secret
+travels after the start.
+
+## First runs
+
+Both ran beside other work, at load averages of about 40 on 32 cores, with TLS, a key on each append, SeaweedFS, 2,000 appends/s and `--repair-after 40s`. They show that the parts fit, not their speed.
+
+| | 6 nodes, 2,000 logs, 300 publishers | 9 nodes, 20,000 logs, 1,000 publishers |
+|---|---|---|
+| Missed | 0 of 344,000 | 0 of 362,000 |
+| p99 when steady; with one node slow and one lost | 21; 405 ms | 120; 381 ms |
+| Longest wait, when a leader's fsyncs slow down | 1.24 s | 1.18 s |
+| Every log has a spare; full redundancy | 13; 43 s | 24; 42 s |
+| Restore: lost; appends resume | 4.5; 6 s, by copy | 5.2; 16 s, in place |
+
+A review then found three checks that could not fail: a loss of over 10 s, a restore without a compared record, and a node that exits after the restore. The runs above precede those fixes.
+
+## The duration of the tests
+
+`go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
+Without `-run`, the command now runs eight scenarios and one survivor of each archive, and skips the long sweeps. `test/safety` runs six tests at a time. One run on an idle machine took 129 s.
+`.ci/run` passes `-run .`, and so loses no check. An environment variable would have let Go's test cache skip the repeated tests, but every documented `-run` command would have needed it.
+
+The virtual-time steps of `.ci/run` together held 86 GiB, and one was killed beside other work. They now run in two groups.
+
+## A seed that failed the check of H3
+
+Seed 1000015 failed twice in about 300 runs: a node had "deleted" offset 0 while a voter lacked it. The check read only file names.
+
+- **Wrong guess:** an empty segment, or the file of a missing range without its successor. Both occur in most runs of that seed, but a check that ignored them failed too.
+- In both failures the node had restarted with an invalid last write, which restricts it to whole snapshots, and lost power during that transfer. The check now counts a node only if its checkpoint or its WAL can cover the offset.
