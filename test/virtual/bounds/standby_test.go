@@ -155,20 +155,30 @@ func TestStandbyReplacesAFailedVoterWithoutAMiss(t *testing.T) {
 }
 
 // A leader pauses a follower only once it has a checkpoint beyond it, which by default can take 10 s.
+//
+// Four logs share the follower's disk in an order that varies between runs, so about one cluster in ten does not reach the
+// state before that. Such a cluster gets no second fault, and the next one does. No cluster may miss an append.
 func TestStandbyThatIsNotPausedYetSkipsWhatItHasMissed(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
-		const longAbsence = 13 * time.Second
-		load := newStandbyLoad(longAbsence + 11*time.Second)
-		load.Logs = 4
-		requireNoMiss(t, c, load, func() {
-			l := restartFollowerAfter(t, c, load.FormatLogName(0), longAbsence, limitDisk(2.3))
-			l.waitUntil(10*time.Second, func(status *weirv1.ReplicaStatus, hasSpare bool) bool {
-				return isOnStandby(status, hasSpare) && status.LagBytes > standbyLoadBytes
+	const maxClusterCount = 6
+	isFaultInjected := false
+	for index := 0; index < maxClusterCount && !isFaultInjected; index++ {
+		virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+			const longAbsence = 13 * time.Second
+			load := newStandbyLoad(longAbsence + 11*time.Second)
+			load.Logs = 4
+			requireNoMiss(t, c, load, func() {
+				l := restartFollowerAfter(t, c, load.FormatLogName(0), longAbsence, limitDisk(2.3))
+				for ; !isFaultInjected && time.Since(l.returnTime) < 9500*time.Millisecond; time.Sleep(100 * time.Millisecond) {
+					if status, hasSpare := l.fetchStatus(); isOnStandby(status, hasSpare) && status.LagBytes > standbyLoadBytes {
+						l.other.Kill()
+						isFaultInjected = true
+					}
+				}
 			})
-			l.other.Kill()
 		})
-	})
+	}
+	require.True(t, isFaultInjected, "none of %d clusters had a standby with a lag above %d bytes", maxClusterCount, standbyLoadBytes)
 }
 
 func TestVoterOnAFastDiskFollowsWhileItsSourcesAreSlow(t *testing.T) {
