@@ -20,6 +20,9 @@ func (r *recovery) claimSource() (*transfer.Claim, Request) {
 	claim := m.config.Endpoint.ClaimSource(r.request.Sources, r.computeSourceCost, r.interrupt)
 	if claim != nil {
 		r.activeSource = claim.Node
+		if r.request.Urgent {
+			claim.SetUrgent()
+		}
 	}
 	return claim, r.request
 }

@@ -101,7 +101,7 @@ func (e *Endpoint) Close() {
 	e.streams.closeIdle(func(idleStream) bool { return true })
 }
 
-// superviseSources interrupts the claims of suspected sources and expires idle streams.
+// superviseSources interrupts the claims of failed sources and expires idle streams.
 func (e *Endpoint) superviseSources() {
 	for {
 		select {
@@ -109,7 +109,7 @@ func (e *Endpoint) superviseSources() {
 		case <-e.ctx.Done():
 			return
 		}
-		e.interruptSuspectedClaims()
+		e.interruptClaims()
 		e.streams.closeIdle(func(s idleStream) bool { return time.Since(s.since) > streamIdleTimeout })
 	}
 }

@@ -27,7 +27,10 @@ const (
 	rateTTL        = 30 * time.Second
 )
 
-var errSourceSuspected = errors.New("source is suspected")
+var (
+	errSourceSuspected = errors.New("source is suspected")
+	errSourceUnhealthy = errors.New("source has become unhealthy")
+)
 
 // sourceNode is what all transfers know about one node as a source.
 type sourceNode struct {
@@ -56,7 +59,9 @@ type Claim struct {
 	interrupt context.CancelCauseFunc
 	// candidates are the nodes from which Node was selected.
 	candidates []ids.NodeID
-	wasSlow    bool
+	// wasSlow and wasHealthy describe Node at its selection.
+	wasSlow, wasHealthy bool
+	isUrgent            bool
 }
 
 // ClaimSource selects the cheapest of nodes that is not suspected, and of equal ones the least recently used. It returns nil
@@ -81,6 +86,7 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 		return nil
 	}
 	claim.wasSlow = best.isSlow(bestRate)
+	claim.wasHealthy = e.isHealthy(claim.Node)
 	best.ownPullCount++
 	best.claimedAt = time.Now()
 	e.claims[claim] = struct{}{}
@@ -89,6 +95,14 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 
 // IsSuspected reports whether ClaimSource skips node.
 func (e *Endpoint) IsSuspected(node ids.NodeID) bool { return e.config.PeerStatus(node).IsSuspected() }
+
+// SetUrgent also interrupts the claim if its source becomes unhealthy while another candidate is healthy. A report of a hung
+// disk can arrive just after the selection. The caller must then claim again among all candidates.
+func (c *Claim) SetUrgent() {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.isUrgent = true
+}
 
 // GetRate returns the recent bytes per second of the source, or 0.
 func (c *Claim) GetRate() float64 {
@@ -165,18 +179,25 @@ func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
 	if time.Since(source.failedAt) < sourceStatsTTL {
 		cost += CostFailed
 	}
-	if report := e.config.GetHealth(node); report.State != health.Healthy || report.FsyncDelay >= stalledFsyncDelay {
+	if !e.isHealthy(node) {
 		cost += costUnhealthy
 	}
 	return cost
 }
 
-func (e *Endpoint) interruptSuspectedClaims() {
+func (e *Endpoint) isHealthy(node ids.NodeID) bool {
+	report := e.config.GetHealth(node)
+	return report.State == health.Healthy && report.FsyncDelay < stalledFsyncDelay && !e.IsSuspected(node)
+}
+
+func (e *Endpoint) interruptClaims() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for claim := range e.claims {
 		if e.IsSuspected(claim.Node) {
 			claim.interrupt(errSourceSuspected)
+		} else if claim.isUrgent && claim.wasHealthy && !e.isHealthy(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
+			claim.interrupt(errSourceUnhealthy)
 		}
 	}
 }
