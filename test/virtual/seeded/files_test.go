@@ -33,9 +33,9 @@ const (
 
 // storeFile is what the name of a segment or a manifest says. salt is 0 for a manifest and for an unmasked segment.
 type storeFile struct {
-	path                         string
-	log                          ids.LogID
-	startByte, startOffset, salt uint64
+	path                                     string
+	log                                      ids.LogID
+	generation, startByte, startOffset, salt uint64
 }
 
 func isInStore(path string) bool { return filepath.Base(filepath.Dir(path)) == "store" }
@@ -45,7 +45,7 @@ func parseStoreFile(path string) storeFile {
 	var ignored uint64
 	// The scan ends early for a name with fewer fields.
 	_, _ = fmt.Sscanf(filepath.Base(path), "%x-%x-%x-%x-%x-%x-%x",
-		&file.log, &ignored, &file.startByte, &file.startOffset, &ignored, &ignored, &file.salt)
+		&file.log, &file.generation, &file.startByte, &file.startOffset, &ignored, &ignored, &file.salt)
 	return file
 }
 

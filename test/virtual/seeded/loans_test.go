@@ -3,12 +3,14 @@ package seeded
 // This file draws overlapping faults during a loan and the fetch of history, and checks H1 to H3 on the disks meanwhile.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
 	"path/filepath"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +29,9 @@ const (
 	// loanTime is enough for the controller to notice an absent node, wait for it, and lend a replica.
 	loanTime = 17 * time.Second
 	// missingSalt is in the name of the empty file of a missing range.
-	missingSalt       = originBits + 1
+	missingSalt = originBits + 1
+	// pieceGeneration is in the names of fetched files that are not part of the store yet.
+	pieceGeneration   = 1 << 30
 	copyCheckInterval = 250 * time.Millisecond
 )
 
@@ -86,16 +90,73 @@ type storeLayout struct {
 	missing     []offsetRange
 }
 
+// readStoreLayout interprets the file names of log as the store does when it opens.
 func readStoreLayout(nodeDisk *disk.Disk, log ids.LogID) storeLayout {
-	files := slices.DeleteFunc(listSegmentFiles(nodeDisk), func(file storeFile) bool { return file.log != log })
+	return computeStoreLayout(
+		slices.DeleteFunc(listSegmentFiles(nodeDisk), func(file storeFile) bool { return file.log != log }),
+		func() uint64 { return readCheckpointOffset(nodeDisk, log) },
+	)
+}
+
+// computeStoreLayout calls getCheckpointOffset only if the last file is a missing range, whose end no name records.
+func computeStoreLayout(files []storeFile, getCheckpointOffset func() uint64) storeLayout {
+	files = slices.DeleteFunc(files, func(file storeFile) bool { return file.generation == pieceGeneration })
+	// A fetched segment replaces the missing range with the same startByte, which has a lower salt.
+	slices.SortFunc(files, func(a, b storeFile) int {
+		return cmp.Or(cmp.Compare(a.startByte, b.startByte), cmp.Compare(a.salt, b.salt))
+	})
 	layout := storeLayout{firstOffset: math.MaxUint64}
 	for index, file := range files {
-		layout.firstOffset = min(layout.firstOffset, file.startOffset)
-		if file.salt == missingSalt && index+1 < len(files) && files[index+1].startOffset > file.startOffset {
-			layout.missing = append(layout.missing, offsetRange{file.startOffset, files[index+1].startOffset})
+		if file.salt == missingSalt {
+			var endOffset uint64
+			if index+1 < len(files) {
+				endOffset = files[index+1].startOffset
+			} else {
+				endOffset = getCheckpointOffset()
+			}
+			if endOffset <= file.startOffset {
+				continue
+			}
+			layout.missing = append(layout.missing, offsetRange{file.startOffset, endOffset})
 		}
+		layout.firstOffset = min(layout.firstOffset, file.startOffset)
 	}
 	return layout
+}
+
+// readCheckpointOffset returns the next offset of the durable checkpoint of log, or 0 without a readable one.
+func readCheckpointOffset(nodeDisk *disk.Disk, log ids.LogID) uint64 {
+	state, err := readLogState(nodeDisk, log)
+	if err != nil || state == nil {
+		return 0
+	}
+	saved, _ := checkpoint.Decode(state.Checkpoint) // A replica without one has the empty state.
+	applied, err := sequencer.DecodeAppliedState(saved.Sequencer)
+	if err != nil {
+		return 0
+	}
+	return applied.NextOffset()
+}
+
+func TestStoreLayoutHasOnlyRecordsOfStore(t *testing.T) {
+	missingRange := storeFile{salt: missingSalt}
+	firstSegment := storeFile{salt: missingSalt + 1}
+	firstPiece := storeFile{generation: pieceGeneration, salt: missingSalt + 1}
+	tailSegment := storeFile{startByte: 900, startOffset: 9, salt: missingSalt + 1}
+	withoutHistory := storeLayout{missing: []offsetRange{{0, 9}}}
+	for name, testCase := range map[string]struct {
+		files            []storeFile
+		checkpointOffset uint64
+		expected         storeLayout
+	}{
+		"installed tail without a segment": {[]storeFile{missingRange}, 9, withoutHistory},
+		"uninstalled tail":                 {[]storeFile{missingRange}, 0, storeLayout{firstOffset: math.MaxUint64}},
+		"uncommitted piece":                {[]storeFile{missingRange, firstPiece, tailSegment}, 9, withoutHistory},
+		"committed piece":                  {[]storeFile{firstSegment, missingRange, tailSegment}, 9, storeLayout{}},
+	} {
+		layout := computeStoreLayout(testCase.files, func() uint64 { return testCase.checkpointOffset })
+		require.Equal(t, testCase.expected, layout, name)
+	}
 }
 
 func (l storeLayout) isMissing(offset uint64) bool {
@@ -170,7 +231,7 @@ func (c *copyChecker) checkCopies() error {
 }
 
 // hasAccepted reports whether node's WAL may cover offset. Otherwise its files are those of a transfer that it has not
-// installed, which is no copy: a restart discards it.
+// installed, which is no copy: a power loss can remove them.
 func (c *copyChecker) hasAccepted(node *virtual.Node, offset uint64) bool {
 	state, err := readLogState(node.Disk, c.log)
 	if err != nil || state == nil {
