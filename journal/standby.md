@@ -76,3 +76,12 @@ No acknowledged append was lost, moved or repeated, and `weir verify` passed eac
 | With 12 logs, the two busiest were on standby for over 65 s, where S/(R − W) is 15 s | The ten others had resumed, and the padding of their small group commits took much of the disk. The transfers got 4 to 5 MB/s. 100 logs on a disk of 3.5 W took 35 s | Open. They stayed spares, and gained |
 
 At its small size `s2` cannot check the lag after 30% of the ideal time, as v0.3.0 did: it is then within 2% of S in most runs. The full size checks that again, and the small one checks at 150%.
+
+## Two tests that failed at random
+
+**A source whose disk has just hung.** `TestStandbyReplacesAFailedVoterWithoutAMiss/hung_disk` missed appends for 3 s in 6 of 108 runs. The standby claimed the source of its tail 0.3 s after the
+hang, before a report showed it, and stayed until the stream's timeout. An urgent recovery now leaves a source that has become unhealthy, if another is healthy: 0 of 224 runs failed.
+The fetcher does not, because it tries each source once, and the unhealthy one may be the only holder.
+
+**A set-up that varies.** `TestStandbyThatIsNotPausedYetSkipsWhatItHasMissed` needs one of four logs on standby within 10 s, which 5 of 60 runs did not reach: its tail came after the other logs', or it gained too little to count
+as a spare. The product was not changed. The test now starts up to six clusters until one reaches that state, and injects its fault once.

@@ -38,5 +38,6 @@ The virtual-time steps of `.ci/run` together held 86 GiB, and one was killed bes
 
 Seed 1000015 failed twice in about 300 runs: a node had "deleted" offset 0 while a voter lacked it. The check read only file names.
 
-- **Wrong guess:** an empty segment, or the file of a missing range without its successor. Both occur in most runs of that seed, but a check that ignored them failed too.
-- In both failures the node had restarted with an invalid last write, which restricts it to whole snapshots, and lost power during that transfer. The check now counts a node only if its checkpoint or its WAL can cover the offset.
+- **Wrong guesses:** that an empty file explained it alone, and that the node had lost an uninstalled whole snapshot. A check that ignores such a transfer failed a forced case as often as the old one, in 13 of 105 runs.
+- The node had never acknowledged offset 0, and had installed a tail. The check counted the file of a missing range without a successor as a copy, and so it did an uncommitted piece of a fetch.
+  It now reads the names as the store does, and passed all 71 forced runs. Deleting a real copy still fails it. The seed's own failure was not reproduced under observation.
