@@ -62,6 +62,8 @@ type testNode struct {
 
 // nodeSetup holds the parameters of a testNode. Options may change the Config, whose Store is the engine.
 type nodeSetup struct {
+	// isStalled, if not nil, selects the nodes that report a stalled disk.
+	isStalled       func(ids.NodeID) bool
 	fileSystem      vfs.FS
 	directory       string
 	logCount        int
@@ -114,7 +116,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 	n.scheduler = iosched.New()
 	n.endpoint = transfer.New(transfer.Config{
 		Transport: n.transport, PeerStatus: n.getPeerStatus, Scheduler: n.scheduler, ProgressTimeout: setup.progressTimeout,
-		GetHealth: func(ids.NodeID) health.Report { return health.Report{} }, Logger: logger,
+		GetHealth: setup.getHealth, Logger: logger,
 	})
 	config := Config{Node: id, Endpoint: n.endpoint, Store: n.engine, PeerStatus: n.getPeerStatus, Logger: logger}
 	for _, option := range setup.options {
@@ -311,4 +313,11 @@ func withRateLimit(bytesPerSecond float64) func(*Config) {
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, testTimeout, 2*time.Millisecond, "timeout waiting until %s", description)
+}
+
+func (s nodeSetup) getHealth(node ids.NodeID) health.Report {
+	if s.isStalled != nil && s.isStalled(node) {
+		return health.Report{FsyncDelay: time.Second}
+	}
+	return health.Report{}
 }

@@ -43,6 +43,8 @@ type recovery struct {
 	// Owned by the recovery's goroutine.
 	failureCounts map[ids.NodeID]int
 	retryDelay    time.Duration
+	// hasLeftUnhealthySource says so of the last turn. The next keeps its source, because all may be unhealthy in turn.
+	hasLeftUnhealthySource bool
 	// acknowledged is nil unless the request allows a tail. It is read again after each installation.
 	acknowledged *engine.AcknowledgedEnd
 }
@@ -61,6 +63,7 @@ func (r *recovery) run() {
 			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 			timer.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
 		}
+		r.hasLeftUnhealthySource = errors.Is(context.Cause(ctx), transfer.ErrSourceUnhealthy)
 		cancel(nil)
 	}
 }

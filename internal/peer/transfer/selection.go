@@ -29,7 +29,8 @@ const (
 
 var (
 	errSourceSuspected = errors.New("source is suspected")
-	errSourceUnhealthy = errors.New("source has become unhealthy")
+	// ErrSourceUnhealthy is the cause of an interruption that Claim.SetUrgent allows.
+	ErrSourceUnhealthy = errors.New("source has become unhealthy")
 )
 
 // sourceNode is what all transfers know about one node as a source.
@@ -197,7 +198,7 @@ func (e *Endpoint) interruptClaims() {
 		if e.IsSuspected(claim.Node) {
 			claim.interrupt(errSourceSuspected)
 		} else if claim.isUrgent && claim.wasHealthy && !e.isHealthy(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
-			claim.interrupt(errSourceUnhealthy)
+			claim.interrupt(ErrSourceUnhealthy)
 		}
 	}
 }
