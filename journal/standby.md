@@ -81,7 +81,8 @@ At its small size `s2` cannot check the lag after 30% of the ideal time, as v0.3
 
 **A source whose disk has just hung.** `TestStandbyReplacesAFailedVoterWithoutAMiss/hung_disk` missed appends for 3 s in 6 of 108 runs. The standby claimed the source of its tail 0.3 s after the
 hang, before a report showed it, and stayed until the stream's timeout. An urgent recovery now leaves a source that has become unhealthy, if another is healthy: 0 of 224 runs failed.
-The fetcher does not, because it tries each source once, and the unhealthy one may be the only holder.
+Unlimited, that made no progress between two sources that stall in turn, so the turn after such a change keeps its source.
+The fetcher does not leave one, because it tries each source once, and the unhealthy one may be the only holder.
 
 **A set-up that varies.** `TestStandbyThatIsNotPausedYetSkipsWhatItHasMissed` needs one of four logs on standby within 10 s, which 5 of 60 runs did not reach: its tail came after the other logs', or it gained too little to count
 as a spare. The product was not changed. The test now starts up to six clusters until one reaches that state, and injects its fault once.

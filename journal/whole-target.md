@@ -32,7 +32,7 @@ A review then found three checks that could not fail: a loss of over 10 s, a res
 Without `-run`, the command now runs eight scenarios and one survivor of each archive, and skips the long sweeps. `test/safety` runs six tests at a time. One run on an idle machine took 129 s.
 `.ci/run` passes `-run .`, and so loses no check. An environment variable would have let Go's test cache skip the repeated tests, but every documented `-run` command would have needed it.
 
-The virtual-time steps of `.ci/run` together held 86 GiB, and one was killed beside other work. They now run in two groups.
+The virtual-time steps of `.ci/run` together held at least 86 GiB, of which the race detector takes about 65, and one was killed beside other work. They now run in two groups.
 
 ## A seed that failed the check of H3
 
