@@ -97,7 +97,7 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 // IsSuspected reports whether ClaimSource skips node.
 func (e *Endpoint) IsSuspected(node ids.NodeID) bool { return e.config.PeerStatus(node).IsSuspected() }
 
-// SetUrgent also interrupts the claim if its source becomes unhealthy while another candidate is healthy. A report of a hung
+// SetUrgent also interrupts the claim if its source's disk stalls while another candidate is healthy. A report of a hung
 // disk can arrive just after the selection. The caller must then claim again among all candidates.
 func (c *Claim) SetUrgent() {
 	c.endpoint.mutex.Lock()
@@ -187,8 +187,11 @@ func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
 }
 
 func (e *Endpoint) isHealthy(node ids.NodeID) bool {
-	report := e.config.GetHealth(node)
-	return report.State == health.Healthy && report.FsyncDelay < stalledFsyncDelay && !e.IsSuspected(node)
+	return e.config.GetHealth(node).State == health.Healthy && !e.isStalled(node) && !e.IsSuspected(node)
+}
+
+func (e *Endpoint) isStalled(node ids.NodeID) bool {
+	return e.config.GetHealth(node).FsyncDelay >= stalledFsyncDelay
 }
 
 func (e *Endpoint) interruptClaims() {
@@ -197,7 +200,7 @@ func (e *Endpoint) interruptClaims() {
 	for claim := range e.claims {
 		if e.IsSuspected(claim.Node) {
 			claim.interrupt(errSourceSuspected)
-		} else if claim.isUrgent && claim.wasHealthy && !e.isHealthy(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
+		} else if claim.isUrgent && claim.wasHealthy && e.isStalled(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
 			claim.interrupt(ErrSourceUnhealthy)
 		}
 	}
