@@ -80,7 +80,8 @@ At its small size `s2` cannot check the lag after 30% of the ideal time, as v0.3
 ## Two tests that failed at random
 
 **A source whose disk has just hung.** `TestStandbyReplacesAFailedVoterWithoutAMiss/hung_disk` missed appends for 3 s in 6 of 108 runs. The standby claimed the source of its tail 0.3 s after the
-hang, before a report showed it, and stayed until the stream's timeout. An urgent recovery now leaves a source that has become unhealthy, if another is healthy: 0 of 224 runs failed.
+hang, before a report showed it, and stayed until the stream's timeout. An urgent recovery now leaves a source whose disk stalls, if another is healthy: 0 of 78 runs failed.
+Leaving every degraded source made seed 268 fail in 5 of 30 runs, against 2 of 79 without the change and 0 of 37 with this form.
 Unlimited, that made no progress between two sources that stall in turn, so the turn after such a change keeps its source.
 The fetcher does not leave one, because it tries each source once, and the unhealthy one may be the only holder.
 
