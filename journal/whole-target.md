@@ -26,6 +26,18 @@ Both ran beside other work, at load averages of about 40 on 32 cores, with TLS, 
 
 A review then found three checks that could not fail: a loss of over 10 s, a restore without a compared record, and a node that exits after the restore. The runs above precede those fixes.
 
+## A fifth of the target on one machine
+
+`bench/target/local.sh` ran once at bc95e110 on 32 idle cores without steal: twelve unpinned nodes, 20,000 logs, 3,000 publishers and 20,000 appends/s. None of 10,360,000 appends missed, and all were read back.
+The steady p99 was 25 ms at 743 µs per append, and 374 ms with one node slow and one lost. Every log had a spare after 17 s, and full redundancy after 305 s. The restore took 72 s and lost 5.2 s.
+A node that sees 32 cores does not batch at that rate, and made 1,300 group commits a second.
+
+## The question for 60 machines
+
+That run takes 25 of the 32 cores, so one machine cannot go further. It leaves open what grows with the cluster and not with a node's load: each node has 59 peers instead of 11, so an entry node's batches are a fifth as large,
+and one controller lends, repairs and restores 100,000 logs of three replicas. Do 60 two-core machines carry 100,000 keyed appends/s with uploads through these faults, with what p99, and does the restore end within 5 minutes?
+Fewer nodes would change the first of those, so it needs 60. The publishers need ten machines of eight cores, [as before](where-the-time-goes.md), and the 70 GB of incompressible uploads need the disks of eight more.
+
 ## The duration of the tests
 
 `go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
