@@ -48,6 +48,8 @@ type Options struct {
 	Duration time.Duration
 	// Rate, if not 0, replaces the appends per second of the main job.
 	Rate int
+	// DiskBytesPerSecond, if not 0, replaces the rate of the receiver's disk in s2.
+	DiskBytesPerSecond int
 	// HasIdempotencyKeys gives each append of the main job an idempotency key.
 	HasIdempotencyKeys bool
 	// Seed selects the faults of the scenario "random".

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -83,8 +84,8 @@ func (u *catchUp) waitForTail(r *Run) {
 
 // waitForHistory waits until C lacks no record, and compares the bytes that it received with those that it did not get as
 // entries. It has applied up to reappliedBytes twice. Indexes are rebuilt by the receiver, so they add to neither.
-func (u *catchUp) waitForHistory(r *Run, reappliedBytes int64) (completionTime time.Duration) {
-	r.WaitUntil(r.getRecoveryTimeout(), u.c.Name+" has the history", func() error {
+func (u *catchUp) waitForHistory(r *Run, idealTime time.Duration, reappliedBytes int64) (completionTime time.Duration) {
+	r.WaitUntil(max(r.getRecoveryTimeout(), 2*idealTime), u.c.Name+" has the history", func() error {
 		if replica := r.FetchReplica(u.c, u.log); replica.GetState() != "replicating" || replica.GetLacksHistory() {
 			return fmt.Errorf("replica=%v", replica)
 		}
@@ -117,7 +118,7 @@ func (u *catchUp) checkLagFalls(r *Run, report func(isMet bool, expectation, for
 }
 
 // getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size.
-func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
+func getDiskLimit(r *Run) int { return cmp.Or(r.DiskBytesPerSecond, r.getMainRate()*2500) }
 
 // changeLeader transfers the leadership between A and B.
 func (u *catchUp) changeLeader(r *Run) {
@@ -162,7 +163,7 @@ func runInterruptedCatchUp(r *Run) {
 		u.checkLagFalls(r, r.Target)
 	}
 
-	elapsed := u.waitForHistory(r, reappliedBytes) - startTime
+	elapsed := u.waitForHistory(r, idealTime, reappliedBytes) - startTime
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()

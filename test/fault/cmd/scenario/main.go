@@ -45,6 +45,7 @@ func runScenarios() error {
 	flag.BoolVar(&options.KeepData, "keep", false, "keep the data and the nodes' diagnostic logs")
 	flag.IntVar(&options.Rate, "rate", 0,
 		"appends per second of the main job (default 40000); for overload, the first step")
+	flag.IntVar(&options.DiskBytesPerSecond, "disk-rate", 0, "for s2, bytes per second of the receiver's disk (default 100000000)")
 	flag.BoolVar(&options.HasIdempotencyKeys, "idempotency-keys", false, "give each append of the main job an idempotency key")
 	flag.Uint64Var(&options.Seed, "seed", 0, "seed of the scenario \"random\"")
 	servers := flag.String("servers", "",
