@@ -20,6 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // retiringTable has the node's replicas that a move will remove.
@@ -29,11 +30,25 @@ type retiringTable struct {
 	catalog *catalog.State
 	logs    []ids.LogID
 	// checkedBytes has the stream byte up to which each of them has read its objects.
-	checkedBytes map[ids.LogID]uint64
+	checkedBytes map[retiringReplica]uint64
+}
+
+// retiringReplica includes the catalog.Log.MinOffset that identifies the history, because each history has objects of its own.
+type retiringReplica struct {
+	log       ids.LogID
+	replica   ids.ReplicaID
+	minOffset uint64
 }
 
 // ListUncheckedLogs implements node.ObjectSource.
-func (t *Tiering) ListUncheckedLogs() (unchecked []ids.LogID) {
+func (t *Tiering) ListUncheckedLogs() (logs []ids.LogID) {
+	for _, unchecked := range t.listUncheckedReplicas() {
+		logs = append(logs, unchecked.log)
+	}
+	return logs
+}
+
+func (t *Tiering) listUncheckedReplicas() (unchecked []retiringReplica) {
 	s, local, r := t.service.Load(), t.findNode(), &t.retiring
 	if local == nil || !t.policy.IsEnabled || s.stores.URL == "" {
 		return nil
@@ -44,15 +59,17 @@ func (t *Tiering) ListUncheckedLogs() (unchecked []ids.LogID) {
 		r.catalog, r.logs = state, updateLocalLogs(r.logs, r.catalog, state, self, func(log *catalog.Log) bool {
 			return mayEvict(log) && !log.HasLoan() && slices.Contains(log.Retiring, log.ReplicaOn(self))
 		})
-		maps.DeleteFunc(r.checkedBytes, func(log ids.LogID, _ uint64) bool {
-			_, isRetiring := slices.BinarySearch(r.logs, log)
+		maps.DeleteFunc(r.checkedBytes, func(checked retiringReplica, _ uint64) bool {
+			_, isRetiring := slices.BinarySearch(r.logs, checked.log)
 			return !isRetiring
 		})
 	}
 	for _, log := range r.logs {
+		entry := r.catalog.Log(log)
+		retiring := retiringReplica{log: log, replica: entry.ReplicaOn(s.member.NodeID()), minOffset: entry.MinOffset()}
 		history, err := local.GetLocalHistory(log)
-		if err == nil && history.CountUploadedBytes() > 0 && r.checkedBytes[log] < history.UploadedByte {
-			unchecked = append(unchecked, log)
+		if err == nil && history.CountUploadedBytes() > 0 && r.checkedBytes[retiring] < history.UploadedByte {
+			unchecked = append(unchecked, retiring)
 		}
 	}
 	return unchecked
@@ -64,10 +81,11 @@ func (s *Service) checkRetiringReplicas(ctx context.Context, _ *bucket.Bucket) (
 	if local == nil {
 		return nil
 	}
-	for _, log := range s.tiering.ListUncheckedLogs() {
+	for _, retiring := range s.tiering.listUncheckedReplicas() {
+		log := retiring.log
 		locations, err := s.listOwnLocations(ctx, local, log)
 		r.mutex.Lock()
-		checkedByte := r.checkedBytes[log]
+		checkedByte := r.checkedBytes[retiring]
 		r.mutex.Unlock()
 		if err == nil {
 			checkedByte, err = s.secureStoredFrames(ctx, local, log, locations, checkedByte)
@@ -77,7 +95,7 @@ func (s *Service) checkRetiringReplicas(ctx context.Context, _ *bucket.Bucket) (
 			checkedByte = max(checkedByte, history.UploadedByte)
 		}
 		r.mutex.Lock()
-		r.checkedBytes[log] = checkedByte
+		r.checkedBytes[retiring] = checkedByte
 		r.mutex.Unlock()
 		logErr = cmp.Or(logErr, wrapReadError(log, err))
 	}
@@ -88,6 +106,14 @@ func (s *Service) checkRetiringReplicas(ctx context.Context, _ *bucket.Bucket) (
 func (s *Service) readsOrigin(ctx context.Context, local *node.Node, log ids.LogID) bool {
 	histories, _, _ := listUploadedHistories(ctx, local, log) // The next round repeats a failure.
 	return len(histories) > 0 && isOrigin(s.member.Catalog().Log(log), histories[len(histories)-1])
+}
+
+// skipCheck is the progress of an interrupted SecureSkippedFrames.
+type skipCheck struct {
+	// history and storeEnd are those of the replica. Only its next attempt to leave that state continues at checkedByte.
+	history     bucket.History
+	storeEnd    store.Position
+	checkedByte uint64
 }
 
 // SecureSkippedFrames implements node.ObjectSource.
@@ -111,17 +137,20 @@ func (t *Tiering) SecureSkippedFrames(ctx context.Context, log ids.LogID, snapsh
 	}
 	locations, err := s.locateOwnHistories(ctx, log, source.Sequencer.ListUploadedHistories(), source.GetFirstOffset())
 	if err == nil {
-		cached, _ := t.skippedBytes.Load(log)
-		checkedByte, _ := cached.(uint64)
-		checkedByte, err = s.secureStoredFrames(ctx, local, log, locations, checkedByte)
-		t.skippedBytes.Store(log, checkedByte)
+		cached, _ := t.skipChecks.Load(log)
+		check, _ := cached.(skipCheck)
+		if check.history != own.history || check.storeEnd != history.Extent.End {
+			check = skipCheck{history: own.history, storeEnd: history.Extent.End}
+		}
+		check.checkedByte, err = s.secureStoredFrames(ctx, local, log, locations, check.checkedByte)
+		t.skipChecks.Store(log, check)
 	}
 	if err != nil {
 		//nolint:errorlint // The cause describes an object, and the caller would take it for damage of the imported frames.
 		return fmt.Errorf("the snapshot lacks the records before offset %d, so this replica first checks its own in the object store: %v",
 			source.Extent.Start.Offset, err)
 	}
-	t.skippedBytes.Delete(log)
+	t.skipChecks.Delete(log)
 	return nil
 }
 

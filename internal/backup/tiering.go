@@ -42,13 +42,13 @@ type Tiering struct {
 	replacedBytes atomic.Uint64
 	damagedLogs   damagedLogTable
 	retiring      retiringTable
-	// skippedBytes has the stream byte that an interrupted SecureSkippedFrames has reached, by log.
-	skippedBytes sync.Map
+	// skipChecks has a skipCheck by log.
+	skipChecks sync.Map
 }
 
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
-	t := &Tiering{policy: policy, retiring: retiringTable{checkedBytes: map[ids.LogID]uint64{}}}
+	t := &Tiering{policy: policy, retiring: retiringTable{checkedBytes: map[retiringReplica]uint64{}}}
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t
 }

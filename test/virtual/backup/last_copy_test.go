@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 // damageSegmentObject flips a bit in the frames of the object of log at index, oldest first.
@@ -72,6 +75,69 @@ func TestReturningReplicaChecksItsObjectsBeforeItSkipsRecords(t *testing.T) {
 		time.Sleep(2 * maxLoss)
 		c.ObjectStore.SetFault(storetest.Forward)
 		waitForEviction(t, c, "log", expected[200].Offset)
+		collectAfter(c, 0) // The restart empties the caches.
+		requireQueries(t, c, "log", expected)
+	})
+}
+
+// skipLogEntries isolates node until only a snapshot that begins after its records can bring it up to date.
+func skipLogEntries(t *testing.T, c *virtual.Cluster, node *virtual.Node) {
+	c.Isolate(node)
+	time.Sleep(time.Second)
+	appendHistory(t, c, "log", 3)
+	for _, other := range c.ListOthers(node) {
+		other.Stop()
+		other.Start()
+	}
+	time.Sleep(3 * maxLoss)
+}
+
+// The objects that an interrupted check has read are not those of the history that follows a forced recovery.
+func TestReturningReplicaChecksAllObjectsOfANewHistory(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		node, others := c.Nodes[2], c.Nodes[:2]
+		node.Stop()
+		node.Settings.Eviction.LocalHistoryBytes = keepAllBytes
+		node.Start()
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 4)
+		time.Sleep(maxLoss)
+		unreadableKey := listSegmentObjects(t, c, "log")[3]
+		skipLogEntries(t, c, node)
+		c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+			fault := storetest.Fault(storetest.Forward)
+			if strings.HasSuffix(request.URL.Path, path.Base(unreadableKey)) {
+				fault = storetest.Reject(http.StatusServiceUnavailable, "SlowDown")
+			}
+			fault(writer, request, upstream)
+		})
+		c.Network.Heal()
+		time.Sleep(2 * maxLoss)
+
+		for _, other := range others {
+			other.Stop()
+		}
+		for _, name := range []string{"_catalog", "log"} {
+			time.Sleep(maxLoss)
+			c.WaitUntil("the log is recovered", func(ctx context.Context) error {
+				_, err := c.Admin().RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, FromNode: node.Name, Confirm: true})
+				return err
+			})
+		}
+		c.ObjectStore.SetFault(storetest.Forward)
+		formerObjects := listSegmentObjects(t, c, "log")
+		for _, other := range others {
+			other.Disk = disk.New()
+			other.Start()
+		}
+		c.WaitUntilHealthy()
+		time.Sleep(3 * maxLoss)
+		require.Len(t, c.FindReplicas("log"), 3)
+		skipLogEntries(t, c, node)
+		expected := readRecords(t, c, "log")
+		damageSegmentObject(t, c, "log", len(formerObjects))
+		c.Network.Heal()
+		waitForEviction(t, c, "log", expected[4*roundRecordCount].Offset)
 		collectAfter(c, 0) // The restart empties the caches.
 		requireQueries(t, c, "log", expected)
 	})
