@@ -1,6 +1,6 @@
 package backup
 
-// This file uploads the key files of the logs that the node leads, and gives a restored replica its own.
+// This file uploads the key files of the logs that the node leads, and gives a replica those that only objects have.
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // keyObjectDivisor is the part of budget.Backup that one key object may take.
@@ -39,7 +40,6 @@ func (u *keyUploader) uploadDueKeys(ctx context.Context, target *bucket.Bucket) 
 	if local == nil {
 		return nil
 	}
-	local.SetKeyBackup(target)
 	led := u.listLedLogs(local)
 	maps.DeleteFunc(u.uploaded, func(log ids.LogID, uploaded sequencer.KeyUpload) bool {
 		due := led[log].keyUpload
@@ -92,6 +92,44 @@ func (u *keyUploader) uploadKeys(
 	return err, storeErr
 }
 
+// ReadKeys implements keyfiles.Backup. What the key objects lack, it takes from the frames in objects, also those of the log's origin.
+func (s *Service) ReadKeys(ctx context.Context, log ids.LogID, historyNonce uint64, offsets keyindex.Range, write keyindex.KeyWriter) (err error) {
+	var written []keyindex.Range
+	if target := s.bucket.Load(); target != nil {
+		written, err = target.ReadKeys(ctx, log, historyNonce, offsets, write)
+	}
+	for _, missing := range keyindex.SubtractRanges(offsets, written) {
+		err = errors.Join(err, s.readFrameKeys(ctx, log, missing, write))
+	}
+	return err
+}
+
+// readFrameKeys passes the part of offsets to write whose records the log retains in objects.
+func (s *Service) readFrameKeys(ctx context.Context, log ids.LogID, offsets keyindex.Range, write keyindex.KeyWriter) error {
+	locations, err := s.tiering.listLocations(ctx, log)
+	if errors.Is(err, errNoObjectStore) {
+		return nil
+	} else if err != nil || len(locations) == 0 {
+		return err
+	}
+	var endOffset uint64
+	offsets.Start = max(offsets.Start, locations[0].FirstOffset)
+	for index := range locations {
+		locations[index].FirstOffset, endOffset = offsets.Start, max(endOffset, locations[index].EndOffset)
+	}
+	offsets.End = min(offsets.End, endOffset)
+	if offsets.Start >= offsets.End {
+		return nil
+	}
+	start, err := s.tiering.FindRetainedStart(ctx, locations)
+	if err != nil {
+		return err
+	}
+	return restore.ReadFrameKeys(offsets, start, func(from store.Position) (store.Chunk, error) {
+		return s.tiering.ReadChunkFrom(ctx, locations, from)
+	}, write)
+}
+
 // restoreKeyFiles must succeed before the empty replica of log installs state.
 func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids.LogID, state *restore.State) error {
 	files, err := local.FindKeyFiles(log)
@@ -99,7 +137,7 @@ func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids
 		return err
 	}
 	if state.MayLoseKeys() {
-		s.logger.Warn("restoring a log without some idempotency keys, which have no key object and no record", "log", log)
+		s.logger.Warn("restoring a log that refuses keyed appends, because some idempotency keys have no key object and no record", "log", log)
 	}
 	required := replica.KeyFileState{
 		Nonce: state.Sequencer.KeyFileNonce(), Floor: state.Sequencer.KeyFloor(), End: state.Sequencer.RecentKeyFloor(),

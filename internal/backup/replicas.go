@@ -39,6 +39,7 @@ func (s *Service) restoreReplicas(ctx context.Context) {
 		if local == nil || (state == finishedState && local == finishedNode) {
 			continue
 		}
+		local.SetKeyBackup(s)
 		empty, isFinished := s.listEmptyReplicas(local, state)
 		if isFinished {
 			finishedState, finishedNode = state, local
@@ -119,7 +120,7 @@ func (s *Service) restoreReplica(
 		return err
 	}
 	if state.FrameLoss != nil {
-		s.logger.Error("restoring a log with unreadable records, and without their idempotency keys", "log", log.Name, "error", state.FrameLoss)
+		s.logger.Error("restoring a log with unreadable records; it refuses keyed appends while it lacks their idempotency keys", "log", log.Name, "error", state.FrameLoss)
 	}
 	err = local.InstallRestored(ctx, log.ID, state.CreateCheckpoint())
 	if err == nil && log.Origin.IsInPlace {

@@ -118,31 +118,34 @@ func (b *Bucket) ListKeyUploads(ctx context.Context, log ids.LogID, historyNonce
 	return uploads, err
 }
 
-// ReadKeys implements keyfiles.Backup.
-func (b *Bucket) ReadKeys(ctx context.Context, log ids.LogID, historyNonce uint64, offsets keyindex.Range, write keyindex.KeyWriter) error {
+// ReadKeys is ReadKeyUploads for all uploads of one history of log.
+func (b *Bucket) ReadKeys(
+	ctx context.Context, log ids.LogID, historyNonce uint64, offsets keyindex.Range, write keyindex.KeyWriter,
+) (written []keyindex.Range, err error) {
 	uploads, err := b.ListKeyUploads(ctx, log, historyNonce)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	return b.ReadKeyUploads(ctx, uploads, offsets, write)
 }
 
-// ReadKeyUploads passes those parts of offsets to write that uploads, a result of ListKeyUploads, has. It joins small uploads. It goes
-// on after an object that is damaged or missing, and returns that error at the end.
-func (b *Bucket) ReadKeyUploads(ctx context.Context, uploads []KeyUpload, offsets keyindex.Range, write keyindex.KeyWriter) error {
-	var lossErr error
+// ReadKeyUploads passes those parts of offsets to write that uploads, a result of ListKeyUploads, has, and returns them. It joins small
+// uploads. It goes on after an object that is damaged or missing, and returns that error at the end.
+func (b *Bucket) ReadKeyUploads(
+	ctx context.Context, uploads []KeyUpload, offsets keyindex.Range, write keyindex.KeyWriter,
+) (written []keyindex.Range, lossErr error) {
 	for maxUploadCount := len(uploads); ; {
 		uploads = slices.DeleteFunc(slices.Clone(uploads), func(u KeyUpload) bool { return !u.Offsets().Overlaps(offsets) })
 		if len(uploads) == 0 {
-			return lossErr
+			return written, lossErr
 		}
 		batch, covered := selectKeyBatch(uploads[:min(maxUploadCount, len(uploads))])
 		covered = keyindex.Range{Start: max(covered.Start, offsets.Start), End: min(covered.End, offsets.End)}
 		switch err := write(covered, keyindex.SelectKeys(b.iterateKeys(ctx, batch), covered)); {
 		case err == nil:
-			offsets.Start = covered.End
+			written, offsets.Start = append(written, covered), covered.End
 		case !IsDamage(err) && !errors.Is(err, objectstore.ErrNotFound):
-			return err
+			return written, err
 		case len(batch) > 1:
 			maxUploadCount = 1 // That finds the upload which has failed.
 		default:
@@ -217,6 +220,6 @@ func (s *Stream) ListKeyUploads(ctx context.Context) ([]KeyUpload, error) {
 }
 
 // ReadKeyUploads is Bucket.ReadKeyUploads.
-func (s *Stream) ReadKeyUploads(ctx context.Context, uploads []KeyUpload, offsets keyindex.Range, write keyindex.KeyWriter) error {
+func (s *Stream) ReadKeyUploads(ctx context.Context, uploads []KeyUpload, offsets keyindex.Range, write keyindex.KeyWriter) ([]keyindex.Range, error) {
 	return s.bucket.ReadKeyUploads(ctx, uploads, offsets, write)
 }

@@ -43,7 +43,7 @@ func TestReadKeysReturnsExactlyTheCompleteUploadsOfOneHistory(t *testing.T) {
 
 	var ranges []keyindex.Range
 	required := keyindex.Range{Start: 1, End: 73}
-	require.NoError(t, b.ReadKeys(t.Context(), log, nonce, required, func(offsets keyindex.Range, keys keyindex.KeySequence) error {
+	written, err := b.ReadKeys(t.Context(), log, nonce, required, func(offsets keyindex.Range, keys keyindex.KeySequence) error {
 		var actual []sequencer.Key
 		for key, err := range keys {
 			require.NoError(t, err)
@@ -52,6 +52,8 @@ func TestReadKeysReturnsExactlyTheCompleteUploadsOfOneHistory(t *testing.T) {
 		require.Equal(t, slices.SortedFunc(slices.Values(createKeys(offsets)), keyindex.CompareKeys), slices.Compact(actual))
 		ranges = append(ranges, offsets)
 		return nil
-	}))
+	})
+	require.NoError(t, err)
+	require.Equal(t, ranges, written)
 	require.Equal(t, []keyindex.Range{{Start: 1, End: 8}, {Start: 8, End: 45}, {Start: 70, End: 73}}, ranges)
 }

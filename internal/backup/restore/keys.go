@@ -9,7 +9,6 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -55,29 +54,21 @@ func (s *State) listLostKeyRanges() []keyindex.Range {
 // MayLoseKeys reports whether records that retention has removed may have had live keys that no key object has.
 func (s *State) MayLoseKeys() bool { return len(s.listLostKeyRanges()) > 0 }
 
-// ReadKeys passes all of offsets to write, with the keys that the backup has of them. It omits only the keys that
-// MayLoseKeys has announced, and those of the records that the backup has lost, which sets FrameLoss.
+// ReadKeys passes those parts of offsets to write whose keys the backup has. It omits the offsets that MayLoseKeys has announced, and
+// those of the records that the backup has lost, which sets FrameLoss. A log refuses keyed appends while it lacks such a range.
 func (s *State) ReadKeys(ctx context.Context, offsets keyindex.Range, write keyindex.KeyWriter) error {
-	var written []keyindex.Range
 	objectOffsets := keyindex.Range{Start: offsets.Start, End: min(offsets.End, s.keys.objectOffsets.End)}
-	objectErr := s.stream.ReadKeyUploads(ctx, s.keys.uploads, objectOffsets, func(part keyindex.Range, keys keyindex.KeySequence) error {
-		err := write(part, keys)
-		if err == nil {
-			written = append(written, part)
-		}
-		return err
-	})
+	written, objectErr := s.stream.ReadKeyUploads(ctx, s.keys.uploads, objectOffsets, write)
 	if objectErr != nil && !isLoss(objectErr) {
 		return objectErr
 	}
-	skipped := append(s.listLostKeyRanges(), s.keys.keylessOffsets)
-	for _, missing := range keyindex.SubtractRanges(offsets, written) {
+	for _, missing := range keyindex.SubtractRanges(offsets, append(written, s.listLostKeyRanges()...)) {
 		batch := keyBatch{start: missing.Start, write: write}
-		for _, part := range keyindex.SubtractRanges(missing, skipped) {
+		for _, part := range keyindex.SubtractRanges(missing, []keyindex.Range{s.keys.keylessOffsets}) {
 			if part.Start < s.Sequencer.FirstOffset() && objectErr != nil {
 				return objectErr
 			}
-			if err := s.visitFrameKeys(ctx, part, batch.addKey); err != nil {
+			if err := s.addFrameKeys(ctx, part, &batch); err != nil {
 				return err
 			}
 		}
@@ -104,64 +95,34 @@ func (s *State) verifyKeys(ctx context.Context) error {
 	})
 }
 
-// keyBatch divides keys that arrive in offset order into ranges of bucket.KeyBatchCount keys.
-type keyBatch struct {
-	start uint64
-	keys  []sequencer.Key
-	write keyindex.KeyWriter
-}
-
-func (b *keyBatch) addKey(key sequencer.Key) (err error) {
-	if len(b.keys) == bucket.KeyBatchCount {
-		err = b.writeKeys(key.Offset)
+// addFrameKeys adds the keys in the frames of offsets to batch. It omits the offsets of the frames that the backup has lost.
+func (s *State) addFrameKeys(ctx context.Context, offsets keyindex.Range, batch *keyBatch) error {
+	omitOffsets := func(start, end uint64) error {
+		return batch.omitOffsets(keyindex.Range{Start: max(start, offsets.Start), End: min(end, offsets.End)})
 	}
-	b.keys = append(b.keys, key)
-	return err
-}
-
-func (b *keyBatch) writeKeys(end uint64) error {
-	err := b.write(keyindex.Range{Start: b.start, End: end}, keyindex.SortKeys(b.keys))
-	b.start, b.keys = end, b.keys[:0]
-	return err
-}
-
-// visitFrameKeys passes the keys in the frames of offsets to visit, in offset order.
-func (s *State) visitFrameKeys(ctx context.Context, offsets keyindex.Range, visit func(sequencer.Key) error) error {
 	from, err := s.stream.FindStart(ctx, max(offsets.Start, s.Sequencer.FirstOffset()), s.Extent.End)
-	if err != nil && !s.acceptFrameLoss(err) {
-		return err
+	if s.acceptFrameLoss(err) {
+		err = omitOffsets(offsets.Start, from.Offset)
 	}
-	visitFrame := func(frame store.FrameInfo) error {
-		if frame.Start.Offset >= offsets.End {
-			return errReplayEnded
-		} else if !frame.HasRecords || len(frame.Annotation) == 0 {
-			return nil
-		}
-		key, err := sequencer.DecodeKey(frame.Annotation)
-		if err != nil || key.Offset < offsets.Start || key.Offset >= offsets.End {
-			return err
-		}
-		return visit(key)
-	}
-	for from.Byte < s.Extent.End.Byte {
-		err = s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) (err error) {
+	for err == nil && from.Byte < s.Extent.End.Byte && from.Offset < offsets.End {
+		err = s.stream.ReadFrames(ctx, from, s.Extent.End.Byte, func(chunk store.Chunk) error {
 			from = chunk.End
-			_, visitErr := chunk.VisitFrames(func(frame store.FrameInfo) bool {
-				err = visitFrame(frame)
-				return err == nil
-			})
-			return cmp.Or(err, visitErr)
+			if err := batch.addChunk(chunk, offsets); err != nil || from.Offset < offsets.End {
+				return err
+			}
+			return errReplayEnded
 		})
-		if s.acceptFrameLoss(err) {
+		if lostOffset := from.Offset; s.acceptFrameLoss(err) {
 			from, err = s.stream.FindNextStart(ctx, from.Byte, s.Extent.End)
-		}
-		if errors.Is(err, errReplayEnded) {
-			return nil
-		} else if err != nil {
-			return err
+			if err == nil {
+				err = omitOffsets(lostOffset, from.Offset)
+			}
 		}
 	}
-	return nil
+	if errors.Is(err, errReplayEnded) {
+		return nil
+	}
+	return err
 }
 
 // acceptFrameLoss is false for a listed object that is not found. A segment object may have replaced it, which another listing shows.

@@ -12,9 +12,9 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
 )
 
-// Backup is the key objects of the node's cluster.
+// Backup is the objects of the node's logs.
 type Backup interface {
-	// ReadKeys passes those parts of offsets to write that the key objects of one history of log have.
+	// ReadKeys passes those parts of offsets to write whose keys the objects of log have.
 	ReadKeys(ctx context.Context, log ids.LogID, historyNonce uint64, offsets keyindex.Range, write keyindex.KeyWriter) error
 }
 
@@ -53,8 +53,8 @@ func (l *Log) ScanKeys(ctx context.Context, offsets keyindex.Range, minKeyCount 
 	return err
 }
 
-// Restore gives an empty replica the files that state requires, before it installs that state. read must pass all of offsets to write.
-// A repeated call keeps the files that an earlier one has written.
+// Restore gives an empty replica the files that state requires, before it installs that state. The offsets that read omits stay a
+// missing range. A repeated call keeps the files that an earlier one has written.
 func (l *Log) Restore(
 	ctx context.Context, state replica.KeyFileState, read func(offsets keyindex.Range, write keyindex.KeyWriter) error,
 ) error {

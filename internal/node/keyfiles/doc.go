@@ -11,6 +11,6 @@
 // # Invariants
 //
 //   - A replica's files hold only keys of its own history. Log.AcceptLoss removes those beyond the end of a forced recovery.
-//   - Only Log.AcceptLoss and Log.Restore write a file that may lack a live key of its range.
+//   - Only Log.AcceptLoss writes a file that may lack a live key of its range.
 //   - Memory is bounded by Config.FilterBytes and Config.QueueBytes. A write that does not fit becomes a missing range.
 package keyfiles

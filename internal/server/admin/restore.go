@@ -140,7 +140,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 	}
 	if len(namesWithoutKeys) > 0 {
 		r.addWarning("%d logs, such as %q, may lose idempotency keys of records that retention has removed, because no key object has them; "+
-			"a repeat of those appends is stored again", len(namesWithoutKeys), namesWithoutKeys[0])
+			"they refuse keyed appends until those keys expire, or until you lower their --idempotency-window", len(namesWithoutKeys), namesWithoutKeys[0])
 	}
 	if r.Backup.URL() == "" {
 		r.addWarning("the cluster has no object store of its own, so its logs will always read their history from %s", r.request.ObjectStore)

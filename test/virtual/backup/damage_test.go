@@ -106,9 +106,6 @@ func TestDamagedRecordsFailOnlyTheirOwnReadsAfterARestore(t *testing.T) {
 			page, err := c.Client.Read(t.Context(), "copy", client.AtOffset(uint64(number)), 10)
 			require.NoError(t, err)
 			require.Len(t, page.Records, 10)
-			result, err := appendKeyed(t.Context(), c, "copy", createValue("log", number, 100))
-			require.NoError(t, err)
-			require.True(t, result.Duplicate)
 		}
 		_, err := c.Client.Read(t.Context(), "copy", client.AtOffset(10), 10)
 		require.ErrorContains(t, err, path.Base(key))
@@ -117,10 +114,7 @@ func TestDamagedRecordsFailOnlyTheirOwnReadsAfterARestore(t *testing.T) {
 		knownbug.ExpectFailure(t, "damaged-origin", func(check require.TestingT) {
 			require.Zero(check, getStatus(t, c).Nodes[0].DependentLogCount, "the copy passes the damage")
 		})
-		knownbug.ExpectFailure(t, "damaged-origin", func(check require.TestingT) {
-			result, err := appendKeyed(t.Context(), c, "copy", createValue("log", 10, 45_000))
-			require.True(check, err != nil || result.Duplicate, "the repeat of a damaged record is stored at offset=%d", result.Offset)
-		})
+		requireKeyedAppendRefused(t, c, "copy", createValue("log", 10, 45_000))
 
 		// Without the object, the log ends before it.
 		_, err = c.Admin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "copy", SkipUpload: true})

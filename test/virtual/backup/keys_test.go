@@ -96,9 +96,9 @@ func TestRestoreWarnsOfTheKeysOfALostKeyObject(t *testing.T) {
 		warnings := restore(t, c, &weirv1.RestoreRequest{Log: keyedLog, NewName: "copy"}).Warnings
 		require.Len(t, warnings, 1)
 		require.Contains(t, warnings[0], `"copy", may lose idempotency keys`)
-		result, err := appendKeyed(t.Context(), c, "copy", createValue(keyedLog, keyedValueCount-1, keyedValueBytes))
-		require.NoError(t, err)
-		require.True(t, result.Duplicate, "its record has the key")
+		requireKeyedAppendRefused(t, c, "copy", createValue(keyedLog, 0, keyedValueBytes))
+		forgetKeys(t, c, "copy")
+		requireNewKeyStoredOnce(t, c, "copy")
 	})
 }
 
