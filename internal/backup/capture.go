@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -48,8 +49,12 @@ func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
 type capture struct {
 	log     ids.LogID
 	history bucket.History
+	term    uint64
 	time    time.Time
 	encoded []byte
+	// nameNonce is the random number in the names of its segment objects. isOneObject lifts the limit on their size.
+	nameNonce   uint32
+	isOneObject bool
 	// mark is what the log reaches once this state is uploaded, and committed is what its entries have recorded.
 	mark        sequencer.UploadMark
 	committed   sequencer.Uploads
@@ -79,7 +84,7 @@ func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error)
 	}
 	c := &capture{
 		log: log, history: bucket.History{Generation: raft.GetTermGeneration(state.Term), Nonce: state.Sequencer.HistoryNonce()},
-		time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
+		term: state.Term, nameNonce: rand.Uint32(), time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
 		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), formerByte: state.Sequencer.FormerUploads().EndByte,
 	}
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
@@ -130,7 +135,7 @@ func (f *frameCopier) isFull() bool { return f.builder.Size() >= f.objectBytes }
 // copyRange adds one range of c, from position from, until the object is full. It returns the range's mark, which is c.mark
 // once the range has the checkpoint.
 func (f *frameCopier) copyRange(ctx context.Context, c *capture, from store.Position) (sequencer.UploadMark, error) {
-	for isFirst := true; isFirst || (from.Byte < c.mark.Byte && !f.isFull()); isFirst = false {
+	for isFirst := true; isFirst || (from.Byte < c.mark.Byte && (c.isOneObject || !f.isFull())); isFirst = false {
 		chunk, err := f.readChunk(ctx, c, from)
 		// The log may have trimmed records while it had no backup. An internal log always does.
 		if err == nil && chunk.Start != from && (chunk.Start.Offset > c.firstOffset || chunk.Start.Byte > c.mark.Byte) {

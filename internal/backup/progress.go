@@ -31,6 +31,10 @@ type logProgress struct {
 	// segmentTime is the earliest time of the next segment upload. isUploadingSegment excludes a concurrent one.
 	segmentTime        time.Time
 	isUploadingSegment bool
+	// failedSegment, unless it is nil, has the object from uploads.Segment on whose upload may have taken effect, or may still do so.
+	failedSegment *capture
+	// listedTerm is the last term in which the node has looked for the unrecorded segment objects of former leaders.
+	listedTerm uint64
 	// readErr is why the last segment upload could not read the replica, or nil.
 	readErr error
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -75,7 +76,7 @@ func (s *Service) uploadAgain(
 		copier.builder.AddFrames(location.Log, location.History, time.Now(), chunk)
 		from = chunk.End
 	}
-	err := location.Bucket.PutSegment(ctx, &copier.builder)
+	err := location.Bucket.PutSegment(ctx, &copier.builder, rand.Uint32())
 	if err == nil {
 		s.tiering.replacedBytes.Add(from.Byte - startByte)
 	}
@@ -91,7 +92,7 @@ func (s *Service) uploadStateAgain(ctx context.Context, local *node.Node, target
 		mark, readErr = copier.copyRange(ctx, c, getPosition(mark))
 		if readErr != nil {
 			return readErr, nil
-		} else if err := target.PutSegment(ctx, &copier.builder); err != nil {
+		} else if err := target.PutSegment(ctx, &copier.builder, c.nameNonce); err != nil {
 			return nil, err
 		}
 		s.tiering.replacedBytes.Add(mark.Byte - startByte)

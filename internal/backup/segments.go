@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 )
 
 const (
@@ -75,19 +77,56 @@ func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log 
 func (s *Service) putSegments(
 	ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture, mustYield func() bool,
 ) (isComplete bool, readErr, storeErr error) {
-	mark := s.progress.addCapture(c).uploads.Segment
+	progress := s.progress.addCapture(c)
+	mark, failed := progress.uploads.Segment, progress.failedSegment
+	if progress.listedTerm != c.term {
+		mark, storeErr = s.adoptSegments(ctx, target, copier, c, mark)
+		if storeErr != nil {
+			return false, nil, storeErr
+		}
+	}
 	for c.mark.IsAfter(mark) && copier.local.Leader(c.log) == s.member.NodeID() {
-		mark, readErr = copier.copyRange(ctx, c, getPosition(mark))
-		if readErr != nil {
-			return false, readErr, nil
+		source := c
+		if failed != nil && failed.mark.IsAfter(mark) {
+			source, failed = failed, nil
 		}
-		if err := target.PutSegment(ctx, &copier.builder); err != nil {
-			return false, nil, err
+		mark, readErr, storeErr = s.putSegment(ctx, target, copier, source, mark)
+		if readErr != nil || storeErr != nil {
+			return false, readErr, storeErr
 		}
-		s.recordUpload(copier.local, c, sequencer.Uploads{Segment: mark})
 		if mustYield() {
 			break
 		}
 	}
 	return !c.mark.IsAfter(mark), nil, nil
+}
+
+// putSegment uploads the object of c that follows start, and returns its mark. If the store's answer is unknown, the next upload of
+// the log repeats that object, because a longer one would make it redundant.
+func (s *Service) putSegment(
+	ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture, start sequencer.UploadMark,
+) (mark sequencer.UploadMark, readErr, storeErr error) {
+	mark, readErr = copier.copyRange(ctx, c, getPosition(start))
+	if readErr == nil {
+		storeErr = target.PutSegment(ctx, &copier.builder, c.nameNonce)
+	}
+	var failed *capture
+	if errors.Is(storeErr, objectstore.ErrUnknown) {
+		failed = c.limitToObject(mark)
+	}
+	s.progress.updateProgress(c.log, c.history, func(p *logProgress) { p.failedSegment = failed })
+	if readErr == nil && storeErr == nil {
+		s.recordUpload(copier.local, c, sequencer.Uploads{Segment: mark})
+	}
+	return mark, readErr, storeErr
+}
+
+// limitToObject returns a capture whose only object is that of c which has ended at mark.
+func (c *capture) limitToObject(mark sequencer.UploadMark) *capture {
+	limited := *c
+	limited.mark, limited.isOneObject = mark, true
+	if mark != c.mark {
+		limited.encoded = nil
+	}
+	return &limited
 }

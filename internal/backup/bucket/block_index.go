@@ -142,3 +142,14 @@ func (b *Bucket) ReadChunk(ctx context.Context, r Range, from store.Position, en
 	}
 	return chunk, nil
 }
+
+// VerifySegment gets all that a read needs of r, which is a result of a listing, from the store. It returns the end of its frames.
+func (b *Bucket) VerifySegment(ctx context.Context, r Range) (end store.Position, err error) {
+	b.ForgetObject(r.Object)
+	x, err := b.ReadBlockIndex(ctx, r)
+	if err != nil {
+		return end, err
+	}
+	chunk, err := b.ReadChunk(ctx, x.Range, x.Start, x.End.Byte)
+	return chunk.End, err
+}

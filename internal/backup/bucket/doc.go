@@ -7,7 +7,7 @@
 // Invariants:
 //   - Objects hold only committed state, so each one is valid by itself, whoever wrote it and whatever became of its upload.
 //   - The ranges of one History are parts of one stream, so they may overlap. The hash chain verifies each read.
-//   - Every name ends with a random number, and is never used again.
+//   - Every name ends with a random number, and never has other content.
 //
 // All methods are safe for concurrent use, except those of Builder.
 package bucket

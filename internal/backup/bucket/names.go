@@ -53,10 +53,10 @@ func parseTailTime(name string) (unixNanos int64, err error) {
 }
 
 // createSegmentName includes all that a plan or a seek needs, so that it reads only the objects that it selects.
-func (b *Bucket) createSegmentName(r *Range) string {
+func (b *Bucket) createSegmentName(r *Range, nameNonce uint32) string {
 	return b.formatLogDirectory(r.Log) + fmt.Sprintf(segmentFormat,
 		^r.History.Generation, r.History.Nonce, ^uint32(r.End.Byte>>groupShift), ^r.End.Byte, ^r.CheckpointIndex,
-		r.Start.Byte, r.Start.Offset, r.End.Offset, uint64(r.CaptureTime), uint64(r.End.Timestamp), uint64(r.maxEventTime), rand.Uint32())
+		r.Start.Byte, r.Start.Offset, r.End.Offset, uint64(r.CaptureTime), uint64(r.End.Timestamp), uint64(r.maxEventTime), nameNonce)
 }
 
 // parseSegmentName returns a range that lacks what only the object's directory has.

@@ -104,8 +104,9 @@ func (b *Bucket) PutTail(ctx context.Context, node ids.NodeID, builder *Builder)
 }
 
 // PutSegment is PutTail for a segment object. builder must have one range. It reads the frames back, because a new
-// replica relies on the object without reading it.
-func (b *Bucket) PutSegment(ctx context.Context, builder *Builder) error {
+// replica relies on the object without reading it. nameNonce is random. A call that repeats it with the same content creates no
+// second object.
+func (b *Bucket) PutSegment(ctx context.Context, builder *Builder, nameNonce uint32) error {
 	if len(builder.entries) != 1 {
 		panic(fmt.Sprintf("segment object with %d ranges", len(builder.entries)))
 	}
@@ -116,7 +117,7 @@ func (b *Bucket) PutSegment(ctx context.Context, builder *Builder) error {
 	if err != nil {
 		return err
 	}
-	r.Object = b.createSegmentName(&index.Range)
+	r.Object = b.createSegmentName(&index.Range, nameNonce)
 	if err := b.putObject(ctx, r.Object, content); err != nil || r.Start == r.End {
 		return err
 	}

@@ -95,7 +95,7 @@ func (h *history) putSegment(t *testing.T, low, high int) {
 	start, end := h.positions[low], h.positions[high]
 	var builder bucket.Builder
 	builder.AddFrames(testLog, bucket.History{}, time.Now(), store.Chunk{Start: start, End: end, Frames: h.frames[start.Byte-firstByte : end.Byte-firstByte]})
-	require.NoError(t, h.location.Bucket.PutSegment(t.Context(), &builder))
+	require.NoError(t, h.location.Bucket.PutSegment(t.Context(), &builder, rand.Uint32()))
 }
 
 func (h *history) resolve(t *testing.T, q query.Query) (query.Answer, error) {
