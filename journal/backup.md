@@ -50,7 +50,7 @@ The catalog's leader deletes, because the writer of a tail object may be gone. I
 begins at the end of an acknowledged one. A log counts as deleted if a catalog object that is 7 days old says so. Ages are by the store's clock, which a temporary object reveals. A node's clock that steps forward would
 otherwise end the 7 days early.
 
-A segment object whose upload was not recorded overlaps the next one. It stays until its records expire.
+A segment object whose upload was not recorded is [repeated or adopted](tiering.md#an-outage-of-the-store), so the collector need not find it.
 
 ## Restore
 

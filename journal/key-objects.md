@@ -8,7 +8,7 @@ A *key object* has the live keys of a range of offsets, in hash order, without t
 
 - It is due once the segment mark, or a trim, has passed the key mark. That is at most two uploads for each upload of segment objects: by calculation up to $90 a month at the target, beside $355.
 - Retention waits for the mark. So each key of a checkpoint is in a key object, or in a frame from its first offset on.
-- A new history or a restored log has no mark, and uploads all its files again. Its first checkpoint can precede them; a restore then warns.
+- A new history or a restored log has no mark, and uploads all its files again. Its first checkpoint can precede them; a restore then warns, and the log [refuses keyed appends](restore-in-place.md#what-a-restore-reads).
 - A restored state has no recent key. Each voter writes its key files before it installs that state: from the objects up to the checkpoint's mark, and from the frames after it. A later object may lack a key that was live at the checkpoint.
 - A replica takes a missing range from the objects if no peer and no local record has it.
 - The collector lists all key objects daily, and deletes those below the key floor of the last checkpoint before the restore window.

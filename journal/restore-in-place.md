@@ -30,8 +30,17 @@ Internal logs are still copied whole (H6). So is a state from before the upgrade
 | Requests at a time | 32 | 256 |
 | Frames | All | Those whose keys no key object has, which is at most 3 hours or 60 MiB of a log |
 
-So a plan no longer proves that the oldest objects exist. A lost or damaged one fails only the reads of its records, where it formerly kept the whole log from starting. If a voter meets one while it collects keys, it omits the keys of those records, so
-that a repeat stores them again. The copy stops at it, because a store that lacks an object for a while must not make a gap permanent.
+So a plan no longer proves that the oldest objects exist. A lost or damaged one fails only the reads of its records, where it formerly kept the whole log from starting. The copy stops at it, because a store that lacks an object for a while must not make a gap permanent.
+
+A voter that met such an object while it collected keys first wrote a key file without them, so a repeat was stored again. It now writes no file for those offsets, and likewise for those of a lost key object. That is an ordinary
+[missing range of key files](key-files.md): keyed appends get `BUSY`, the status names the log, and the range ends when its keys expire. The fill gained a last source, the frames in objects, so putting the object back repairs the log within seconds.
+
+| Option that lost | Why |
+|---|---|
+| Warn, and store the repeat | A wrong answer, for a client that never sees the warning |
+| Refuse to start the log | Its intact records, and appends without a key, would wait too |
+| Answer the repeats of known keys meanwhile | It is exact only for a live match, so the search and its peer protocol would need partial results. New keys would still be refused |
+| Fill the range from the origin's plan again | Once the log is copied, each attempt would read all tail directories of the source |
 
 ## Measurements
 
@@ -74,7 +83,7 @@ every 50th idempotency key, and looked for refused appends. It reported the expe
 | `--as other-0` gave a plain log, so a topic whose name was in use could not come back as one | A partition stays one under the same index |
 | An undelete or restore onto a dead majority waited for good, and said nothing | It fails after a minute, and the nodes go on |
 | The forced recovery of a closed log timed out, because its leader had completed the deletion | It succeeds |
-| The repeat of a damaged record's key is stored again, and the command does not warn | Open, as a part of `damaged-origin` |
+| The repeat of a damaged record's key is stored again, and the command does not warn | The log [refuses keyed appends](#what-a-restore-reads), and the command warns |
 
 A voter that a snapshot overtakes can log "snapshot is not ahead of the replica" once. Omitted producers were only reviewed: they are evicted as by a quota, so their retry gets an error.
 

@@ -168,6 +168,7 @@ Each of these lost records or gave a wrong answer in `test/virtual/backup`:
 | After a block-level rollback, reads returned the discarded records for newly acknowledged offsets | Overlapping objects must agree in the hash of their last common frame, or the read fails. So does the eviction, which keeps the right records local |
 | A move skipped an object that was damaged, and then removed the only intact replica | A retiring replica reads its objects back, and the controller keeps it until then |
 | A returning replica dropped the only intact copy for a snapshot that began later | It reads its objects back before the install |
+| A later review: the progress of an interrupted check was kept by log, so after a forced recovery the returning replica skipped objects of the new history | It is kept by history and store end, and for a move by replica and history |
 | An eviction read only its own bytes of an object. Reads also need the envelope, the index and the rest of the block | The check reads what a read does, without a cached envelope |
 
 | Option that lost | Why |

@@ -34,6 +34,8 @@ type restoration struct {
 	// absent has the logs to create, by replica count. names also has those that an earlier call has created.
 	absent map[int][]*restore.LogPlan
 	names  []string
+	// namesWithoutKeys has the logs with restore.LogPlan.MayLoseKeys.
+	namesWithoutKeys []string
 }
 
 // Restore creates logs from a backup. It changes nothing unless the cluster can take all logs that the backup has whole.
@@ -98,6 +100,13 @@ func (r *restoration) addWarning(format string, arguments ...any) {
 	}
 }
 
+func (r *restoration) warnOfLostKeys(names []string, cause string) {
+	if len(names) > 0 {
+		r.addWarning("%d logs, such as %q, may lose idempotency keys of records %s; "+
+			"they refuse keyed appends until those keys expire, which a lower --idempotency-window hastens", len(names), names[0], cause)
+	}
+}
+
 // selectLogs fills absent, names and the response. It fails if a log has another's name, or if the logs do not fit.
 func (r *restoration) selectLogs(state *catalog.State) error {
 	response := r.response
@@ -105,7 +114,6 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		r.addWarning("the logs in a damaged object may end early: %s", description)
 	}
 	var failures []*weirv1.BackupLog
-	var namesWithoutKeys []string
 	for index := range r.plan.Logs {
 		log := &r.plan.Logs[index]
 		name, existing := r.getName(log), state.LogByName(r.getName(log))
@@ -134,14 +142,11 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
 		}
 		if log.MayLoseKeys {
-			namesWithoutKeys = append(namesWithoutKeys, name)
+			r.namesWithoutKeys = append(r.namesWithoutKeys, name)
 		}
 		r.names, response.Logs = append(r.names, name), append(response.Logs, description)
 	}
-	if len(namesWithoutKeys) > 0 {
-		r.addWarning("%d logs, such as %q, may lose idempotency keys of records that retention has removed, because no key object has them; "+
-			"they refuse keyed appends until those keys expire, or until you lower their --idempotency-window", len(namesWithoutKeys), namesWithoutKeys[0])
-	}
+	r.warnOfLostKeys(r.namesWithoutKeys, "that retention has removed, because no key object has them")
 	if r.Backup.URL() == "" {
 		r.addWarning("the cluster has no object store of its own, so its logs will always read their history from %s", r.request.ObjectStore)
 	}
@@ -264,6 +269,7 @@ func (r *restoration) restoreTokens(ctx context.Context) error {
 // waitForLeaders returns once each log commits. The nodes go on after an error.
 func (r *restoration) waitForLeaders(ctx context.Context) error {
 	pending := slices.Clone(r.names)
+	var namesWithoutKeys []string
 	var progress uint64
 	for progressTime := time.Now(); ; {
 		state := r.cluster.Catalog()
@@ -276,8 +282,16 @@ func (r *restoration) waitForLeaders(ctx context.Context) error {
 			logs = append(logs, log)
 		}
 		surveyed := r.surveyLogs(ctx, state, logs)
-		pending = slices.DeleteFunc(pending, func(name string) bool { return surveyed.viewLog(state.LogByName(name)).canCommit() })
+		pending = slices.DeleteFunc(pending, func(name string) bool {
+			view := surveyed.viewLog(state.LogByName(name))
+			// Only the voters read the frames of recent keys, so the plan does not know of their loss.
+			if view.canCommit() && view.leader.GetLacksHistory() && view.leader.MissingHistoryBytes == 0 && !slices.Contains(r.namesWithoutKeys, name) {
+				namesWithoutKeys = append(namesWithoutKeys, name)
+			}
+			return view.canCommit()
+		})
 		if len(pending) == 0 {
+			r.warnOfLostKeys(namesWithoutKeys, "in a lost or damaged object, which 'weir backup status' will name")
 			r.waitForPropagation(ctx, state)
 			return nil
 		}

@@ -57,7 +57,7 @@ func restoreDamagedLog(t *testing.T, first *virtual.Cluster) (second *virtual.Cl
 	damaged[100] ^= 1
 	first.ObjectStore.SetObject(key, damaged)
 	second = first.StartSuccessor()
-	restore(t, second, &weirv1.RestoreRequest{})
+	require.Contains(t, fmt.Sprint(restore(t, second, &weirv1.RestoreRequest{}).Warnings), "refuse keyed appends")
 	for range 2 {
 		requireKeyedAppendRefused(t, second, keyedLog, createValue(keyedLog, 5, keyedValueBytes))
 		collectAfter(second, 0) // It restarts the nodes.
