@@ -5,24 +5,34 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-// requireKeyedAppendRefused also requires that log takes an append without a key.
+// requireKeyedAppendRefused also requires that log takes appends without a key.
 func requireKeyedAppendRefused(t *testing.T, c *virtual.Cluster, log, value string) {
-	nextOffset := describeLog(t, c, log).NextOffset
-	_, err := appendKeyed(t.Context(), c, log, value)
-	require.ErrorIs(t, err, client.ErrBusy)
-	result, err := c.Client.Append(t.Context(), log, client.Record{Value: []byte("no key")})
-	require.NoError(t, err)
-	require.Equal(t, nextOffset, result.Offset)
+	appendWithoutKey := func() uint64 {
+		result, err := c.Client.Append(t.Context(), log, client.Record{Value: []byte("no key")})
+		require.NoError(t, err)
+		return result.Offset
+	}
+	previousOffset := appendWithoutKey()
+	// The Go client would repeat the append until its timeout.
+	_, err := weirv1.NewLogServiceClient(c.FindLeader(log).Connect("publisher")).Append(t.Context(), &weirv1.AppendRequest{
+		Log: log, Records: []*weirv1.Record{{Value: []byte(value)}}, IdempotencyKey: strings.TrimRight(value, "."),
+	})
+	require.Equal(t, codes.ResourceExhausted, status.Code(err), "%v", err)
+	require.ErrorContains(t, err, "key files")
+	require.Equal(t, previousOffset+1, appendWithoutKey())
 }
 
 // forgetKeys takes the documented step with which an operator accepts the loss of the keys of log.
@@ -62,9 +72,9 @@ func restoreDamagedLog(t *testing.T, first *virtual.Cluster) (second *virtual.Cl
 		requireKeyedAppendRefused(t, second, keyedLog, createValue(keyedLog, 5, keyedValueBytes))
 		collectAfter(second, 0) // It restarts the nodes.
 	}
-	status, err := second.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+	clusterStatus, err := second.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
 	require.NoError(t, err)
-	require.Contains(t, status.String(), "key-files")
+	require.Contains(t, clusterStatus.String(), "key-files")
 	return second, func() { first.ObjectStore.SetObject(key, tails[key]) }
 }
 

@@ -118,16 +118,20 @@ func TestNewLeaderContinuesAfterAnUnrecordedObject(t *testing.T) {
 
 // Without eviction, no later check would notice the damage before the collector deletes the tail objects.
 func TestNewLeaderReplacesADamagedUnrecordedObject(t *testing.T) {
-	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		createLog(t, c, "log", &weirv1.LogSettings{RetentionBytes: 3 * roundRecordCount * historyValueBytes})
 		verifyBackup(t, c)
 		failSegmentRequests(c, storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
 		appendHistory(t, c, "log", 2)
 		time.Sleep(maxLoss)
 		damageSegmentObject(t, c, "log", 0)
-		c.Nodes[0].Stop()
+		for _, node := range c.Nodes {
+			node.Stop()
+		}
 		c.ObjectStore.SetFault(storetest.Forward)
-		c.Nodes[0].Start()
+		for _, node := range c.Nodes {
+			node.Start()
+		}
 		time.Sleep(30 * time.Second)
 		collectAfter(c, 2*bucket.SegmentAge)
 		require.Empty(t, selectObjects(c, "/tails/"))
