@@ -131,8 +131,21 @@ a `SegmentAge` of 40 s and a collector's `Interval` of 10 s. It ran once, with n
 | Gaps | None between the segment objects. Each node held 185 MB at the end of the outage, and evicted it afterwards |
 | Orphans | No tail object was left. **Five of 208 segment objects were redundant**, with 12 MB beside 262 MB. Four probes had not reached the day after which they are deleted |
 
-So the target of no orphan is missed. Those uploads took effect but failed for the leader, which then uploaded a longer range. They stay until their records expire, and reads compare the overlap.
-Deleting one is not built. It needs a proof that the covering object is intact and has a checkpoint, since the collector may have deleted tail objects on the evidence of the shorter one.
+Those uploads took effect but failed for the leader, which then uploaded a longer range. Two changes prevent that:
+
+- After an unknown result, the leader uploads the same object under the same name again. It keeps only the checkpoint and the end, and reads the frames anew.
+- Before its first segment object of a term, it lists those beyond the mark. It adopts one that it has read whole, and whose end has the hash of its own stream there. Its own checkpoint follows.
+
+| Option that lost | Why |
+|---|---|
+| The collector deletes a covered object | It would list every log's objects. It may have deleted tail objects on the evidence of the shorter one, and a restore may have planned its checkpoint |
+| Only adopt | A paused store processes a queued PUT after the listing |
+| Only repeat | A new leader, or a restarted one, does not know the name |
+| Keep the failed object in memory | 16 MiB for each log, or a worker that no other log gets |
+
+The same run with both had 1,000 keyed appends/s of 1 KiB, and a proxy that let abandoned requests take effect: 42 of 409, 1,230 of 503 and 627 lost responses in 12,865 requests. None of 440,000 appends missed, with a p99 of 21 ms and no CPU steal.
+All were read back, and both verifications passed. Each node held 490 MB at the end of the outage, and evicted it. **The 211 segment objects had no gap and no overlap**, and no tail object was left. Three probes had not reached their day,
+and 11 of 188 key objects overlapped another, with which they expire.
 
 ## Lost and damaged objects
 
