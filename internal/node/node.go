@@ -29,6 +29,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
@@ -204,6 +205,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		ThreadCount:    n.config.ThreadCount,
 		MaxOpenFiles:   n.config.MaxStoreFiles,
 		BufferBytes:    memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
+		GroupBytes:     store.SegmentsPerGroup * n.config.SegmentBytes,
 		OnFailure:      n.reportFailure,
 		OnDamage:       n.reportDamage,
 		OnMissingRange: n.trackMissingRange,

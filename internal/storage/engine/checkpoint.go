@@ -387,7 +387,7 @@ func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 }
 
 func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
-	mayNeedJoin := job.primary != nil && job.primary.MayNeedJoin()
+	needsMaintenance := job.primary != nil && mayNeedMaintenance(job.primary)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	log := job.log
@@ -397,8 +397,8 @@ func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
 	if job.checkpoint != nil {
 		log.durableEnd = job.end
 	}
-	if mayNeedJoin {
-		c.scheduleJoin(log)
+	if needsMaintenance {
+		c.scheduleMaintenance(log)
 	}
 	c.scheduleCheckpoint(log)
 	c.logChanged.Broadcast()

@@ -9,7 +9,8 @@
 //   - apply workers, which serve logs round robin, a bounded slice at a time, into the store's buffers;
 //   - sync batches, each of which captures the state of some logs, and writes and syncs their segments;
 //   - one committer, which writes the checkpoints of all synced logs as one WAL batch;
-//   - one joiner, which copies the files of a segment that a missing range has cut to one file.
+//   - one maintenance worker, which copies the files of a segment that a missing range has cut to one file, and builds the
+//     key filters of groups of segments.
 //
 // A slow fsync therefore delays only checkpoints, and the other batches pass a hung one. Reads and
 // snapshot transfers run on the caller's goroutine. Reads see an immutable view and take no lock of the log.

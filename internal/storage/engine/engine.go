@@ -51,10 +51,10 @@ type Options struct {
 	ThreadCount int
 	// Workers is the number of apply goroutines. The default is ThreadCount, within 4 to 8.
 	Workers int
-	// The next four limits are those of store.Options. Zero selects the default.
-	BufferBytes              int64
-	MaxOpenFiles             int
-	SegmentBytes, BlockBytes uint64
+	// The next five limits are those of store.Options. Zero selects the default.
+	BufferBytes                          int64
+	MaxOpenFiles                         int
+	SegmentBytes, GroupBytes, BlockBytes uint64
 	// OnFailure is called once, on a failed write or fsync or an unreadable WAL. The engine has then
 	// stopped, and so must the node. It must not block or call Close.
 	OnFailure func(error)
@@ -62,7 +62,7 @@ type Options struct {
 	OnDamage func(ids.LogID, error)
 	// OnMissingRange, if not nil, receives a log that has a missing range after Open or an install. It must not block.
 	OnMissingRange func(ids.LogID)
-	// IsDiskBusy, if not nil, reports whether transfers need the whole disk. Joins of segments then wait.
+	// IsDiskBusy, if not nil, reports whether transfers need the whole disk. Joins of segments and group filters then wait.
 	IsDiskBusy func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -101,7 +101,7 @@ func New(options Options) (*Engine, error) {
 	directory, err := store.OpenDirectory(store.Options{
 		FS: options.FS, Scheduler: options.Scheduler, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,
-		OnDamage: options.OnDamage,
+		GroupBytes: options.GroupBytes, OnDamage: options.OnDamage,
 	})
 	if err != nil {
 		return nil, err
@@ -111,13 +111,13 @@ func New(options Options) (*Engine, error) {
 	e.checkpointer = &checkpointer{logTable: table}
 	e.applier = &applier{logTable: table, checkpointer: e.checkpointer}
 	e.importer = &importer{logTable: table, applier: e.applier, checkpointer: e.checkpointer}
-	e.conditions = []*sync.Cond{&e.applyReady, &e.syncReady, &e.commitReady, &e.logChanged, &e.joinReady}
+	e.conditions = []*sync.Cond{&e.applyReady, &e.syncReady, &e.commitReady, &e.logChanged, &e.maintenanceReady}
 	for _, condition := range e.conditions {
 		condition.L = &e.mutex
 	}
-	var joinContext context.Context
-	joinContext, table.cancelJoins = context.WithCancel(context.Background())
-	e.goroutines.Go(func() { e.runJoiner(joinContext) })
+	var maintenanceContext context.Context
+	maintenanceContext, table.cancelMaintenance = context.WithCancel(context.Background())
+	e.goroutines.Go(func() { e.runMaintenanceWorker(maintenanceContext) })
 	for range options.Workers {
 		e.goroutines.Go(e.runApplyWorker)
 	}

@@ -82,8 +82,8 @@ type appliedLog struct {
 	durableIndex uint64
 	// durableEnd is the end of the last checkpoint that Open, a sync batch or an install has had.
 	durableEnd store.Position
-	// isInJoinQueue lasts until the end of the log's turn, and needsJoin asks for another.
-	isInJoinQueue, needsJoin bool
+	// isInMaintenanceQueue lasts until the end of the log's turn, and needsMaintenance asks for another.
+	isInMaintenanceQueue, needsMaintenance bool
 	// committedFirstOffset comes from AnnounceTrim or AnnounceSourceTrim, or is 0.
 	committedFirstOffset uint64
 	// sourceTrimTerm is SourceTrim.Term if AnnounceSourceTrim was the last to set committedFirstOffset, and otherwise 0.

@@ -143,7 +143,7 @@ func (p *Piece) Commit(ctx context.Context) error {
 			err = log.primary.Fill(p.Piece)
 			p.countBytes(0)
 		}
-		if log.trimExpiredRange() || log.primary.MayNeedJoin() {
+		if log.trimExpiredRange() || mayNeedMaintenance(log.primary) {
 			e.RequestCheckpoint(log.id)
 		}
 		log.maybeCompleteHistory()

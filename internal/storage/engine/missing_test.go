@@ -346,7 +346,7 @@ func (r *tailRun) join() {
 	require.Eventually(r.t, func() bool {
 		r.n.Engine.mutex.Lock()
 		defer r.n.Engine.mutex.Unlock()
-		return !log.isInJoinQueue
+		return !log.isInMaintenanceQueue
 	}, waitTimeout, 100*time.Microsecond)
 }
 

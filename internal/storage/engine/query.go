@@ -37,6 +37,7 @@ func (e *Engine) RunQuery(ctx context.Context, id ids.LogID, q query.Query) (ans
 				answer, err = v.seekEventTime(q)
 			default:
 				answer, err = v.lookUpKey(q)
+				e.requestGroupFilters(id)
 			}
 			return err
 		})

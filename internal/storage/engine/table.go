@@ -26,11 +26,11 @@ type logTable struct {
 	isStopped bool
 	// logChanged wakes callers that wait for one log's state.
 	logChanged sync.Cond
-	// joinQueue holds the logs that may have a segment with several files.
-	joinQueue logQueue
-	joinReady sync.Cond
-	// cancelJoins ends the copy that is running.
-	cancelJoins context.CancelFunc
+	// maintenanceQueue holds the logs that may have a segment with several files, or a group without a filter.
+	maintenanceQueue logQueue
+	maintenanceReady sync.Cond
+	// cancelMaintenance ends the step that is running.
+	cancelMaintenance context.CancelFunc
 }
 
 // stop ends all goroutines and waits, and reports whether the engine was running.
@@ -39,7 +39,7 @@ func (t *logTable) stop() bool {
 	defer t.mutex.Unlock()
 	wasRunning := !t.isStopped
 	t.isStopped = true
-	t.cancelJoins()
+	t.cancelMaintenance()
 	for _, condition := range t.conditions {
 		condition.Broadcast()
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -38,6 +39,8 @@ type Options struct {
 	MaxOpenFiles int
 	// SegmentBytes is the size at which a new segment of version 1 begins. The default is 64 MiB.
 	SegmentBytes uint64
+	// GroupBytes is the stream length that one key filter of several segments covers. The default is 16 GiB.
+	GroupBytes uint64
 	// BlockBytes is the stream length that one index block covers. The default is 256 KiB.
 	BlockBytes uint64
 	// BufferBytes bounds the frames of all stores that wait in memory for a write. Each concurrent Write may exceed
@@ -90,6 +93,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 	options.Scheduler = cmp.Or(options.Scheduler, iosched.New())
 	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.GroupBytes = cmp.Or(options.GroupBytes, SegmentsPerGroup*defaultSegmentBytes)
 	options.BlockBytes = cmp.Or(options.BlockBytes, defaultBlockBytes)
 	options.BufferBytes = cmp.Or(options.BufferBytes, defaultBufferBytes)
 	if err := vfs.CreateDirectory(options.FS, options.Path); err != nil {
@@ -113,7 +117,10 @@ func OpenDirectory(options Options) (*Directory, error) {
 	d.writeback.changed.L = &d.writeback.mutex
 	// The previous process may have created files without syncing the directory.
 	d.isDirty.Store(len(fileNames) > 0)
-	for _, fileName := range fileNames {
+	for index, fileName := range fileNames {
+		if isIndexOfSegment(fileName, fileNames[index+1:]) {
+			continue
+		}
 		name, segment, suffix, ok := parseFileName(fileName)
 		if !ok {
 			d.spares.adopt(fileName)
@@ -122,18 +129,36 @@ func OpenDirectory(options Options) (*Directory, error) {
 		}
 		if suffix == dataSuffix {
 			d.addUnopened(name, segment)
-		} else if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {
-			if err := options.FS.Remove(filepath.Join(options.Path, fileName)); err != nil {
-				return nil, err
-			}
+		} else if err := options.FS.Remove(filepath.Join(options.Path, fileName)); err != nil {
+			return nil, err
+		}
+	}
+	for _, generations := range d.unopened {
+		for _, names := range generations {
+			slices.SortFunc(names, compareNames)
 		}
 	}
 	for _, fileName := range fileNames {
-		if err := d.adoptManifest(fileName); err != nil {
+		if err := errors.Join(d.adoptManifest(fileName), d.removeOrphanedFilter(fileName)); err != nil {
 			return nil, err
 		}
 	}
 	return d, nil
+}
+
+// isIndexOfSegment reports whether fileName is an index whose data file is among laterNames, which are sorted.
+func isIndexOfSegment(fileName string, laterNames []string) bool {
+	suffix := filepath.Ext(fileName)
+	if suffix != blocksSuffix && suffix != sealedSuffix {
+		return false
+	}
+	stem := strings.TrimSuffix(fileName, suffix)
+	for _, laterName := range laterNames {
+		if laterSuffix, hasStem := strings.CutPrefix(laterName, stem); !hasStem || laterSuffix == dataSuffix {
+			return hasStem
+		}
+	}
+	return false
 }
 
 // Close stops the removal of spare files. The caller closes the stores.

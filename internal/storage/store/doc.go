@@ -34,7 +34,8 @@
 // them unread. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
 // file for a new segment of the same log to reuse it. A log that receives a snapshot may also have a .keys file (key_file.go).
 //
-// Only the newest segments are in memory. The store's manifest lists the others (retired.go).
+// Only the newest segments are in memory. The store's manifest lists the others (retired.go). Each group of those has a
+// .filter file, by which a key lookup passes it with one read (group_filter.go).
 //
 // # Buffering and durability
 //

@@ -15,10 +15,15 @@ import (
 
 // writeSegments writes segmentCount segments, each of which has keyCount records with distinct keys.
 func writeSegments(t *testing.T, s *Store, segmentCount, keyCount int) {
+	writeSegmentsFrom(t, s, 0, segmentCount, keyCount)
+}
+
+// writeSegmentsFrom is writeSegments for the keys from firstNumber on.
+func writeSegmentsFrom(t *testing.T, s *Store, firstNumber, segmentCount, keyCount int) {
 	for segmentIndex := range segmentCount {
 		var records []byte
 		for keyIndex := range keyCount {
-			records = record.Append(records, record.Record{Key: getTestKey(segmentIndex*keyCount + keyIndex)})
+			records = record.Append(records, record.Record{Key: getTestKey(firstNumber + segmentIndex*keyCount + keyIndex)})
 		}
 		start := s.Extent().End
 		frames, _ := appendSegmentFrames(nil, start, start, Batch{RecordCount: uint32(keyCount), Records: records}, 1)

@@ -52,6 +52,7 @@ func (s *Store) EvictBefore(start Position, firstOffset uint64) error {
 	if s.isClosed {
 		return ErrClosed
 	}
+	formerStart := s.Extent().Start
 	retiredNames, err := s.dropRetired(start.Byte)
 	if err != nil {
 		return err
@@ -68,6 +69,7 @@ func (s *Store) EvictBefore(start Position, firstOffset uint64) error {
 
 	s.recordFirstOffset()
 	s.discardSegments(trimmed)
+	err = s.directory.removeGroupFilters(s.name, formerStart, s.Extent().Start)
 	for _, name := range retiredNames {
 		err = errors.Join(err, s.newSegment(name).recycle())
 	}

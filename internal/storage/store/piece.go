@@ -248,6 +248,9 @@ func (s *Store) publishFetched(entry manifest.Entry) error {
 	missingStart := s.missing[missingIndex].Start
 	s.missing[missingIndex].End = fetched.Start
 	s.missing = slices.DeleteFunc(s.missing, func(missing Extent) bool { return missing.Start == missing.End })
+	if missingStart == fetched.Start {
+		s.requestGroupCheck(missingStart.Byte)
+	}
 	var replaced *segment
 	if isRetired {
 		s.noteContinuation(getEntryName(entry))

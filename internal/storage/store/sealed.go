@@ -168,10 +168,14 @@ func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuff
 	return x.readSectionBody(section, buffer)
 }
 
+// getMaxSectionBytes bounds the allocation if the table is damaged. No section exceeds eight bytes per stream byte.
+func (x sealedIndex) getMaxSectionBytes() uint64 {
+	return 8*(x.end.Byte-x.start.Byte) + sectionTableSize
+}
+
 func (x sealedIndex) readSectionBody(section int, buffer *scratchBuffer) (data []byte, err error) {
 	low, high := x.findSection(x.prefix, section)
-	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
-	if high < low+checksumSize || high-low > 8*(x.end.Byte-x.start.Byte)+sectionTableSize {
+	if high < low+checksumSize || high-low > x.getMaxSectionBytes() {
 		return nil, x.file.newSectionError(section)
 	}
 	if high <= uint64(len(x.prefix)) {

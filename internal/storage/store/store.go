@@ -68,6 +68,7 @@ type Store struct {
 	// segments is contiguous and never empty. The last one is active, and the retired ones precede the first.
 	segments []*segment
 	retired  retiredRange
+	groups   groupProgress
 	// missing holds the extents of the missing ranges, retired or not, in stream order.
 	missing []Extent
 	// retiredContinuations has the starts of the retired segments that begin without a header. See join.go.
@@ -112,6 +113,10 @@ func (s *Store) loadSegments(names []segmentName, extent Extent, lastBlock []byt
 	s.manifestFile = s.directory.newManifestFile(s.name)
 	s.manifest = manifest.New(s.manifestFile, s.name.Log)
 	first := segmentName{start: extent.Start}
+	var err error
+	if len(names) > 0 && !s.isInspection {
+		err = s.directory.removeGroupFilters(s.name, names[0].start, slices.MinFunc([]Position{extent.Start, names[len(names)-1].start}, compareBytes))
+	}
 	if _, hasManifest := s.directory.manifestStores.Load(s.name); hasManifest && !s.isInspection {
 		names, first.start = s.openManifest(names, extent)
 	}
@@ -119,7 +124,6 @@ func (s *Store) loadSegments(names []segmentName, extent Extent, lastBlock []byt
 		first = names[index]
 	}
 	s.segments = []*segment{s.newSegment(first)}
-	var err error
 	for _, name := range names {
 		if name.start.Byte > s.getActive().start.Byte {
 			s.segments = append(s.segments, s.newSegment(name))
@@ -209,9 +213,13 @@ func (s *Store) Remove() error {
 	return nil
 }
 
-// removeFiles deletes the given segments and the manifest of a store that is not open.
+// removeFiles deletes the given segments, the group filters and the manifest of a store that is not open.
 func (s *Store) removeFiles(names []segmentName) error {
 	err := s.directory.removeManifestFile(s.name)
+	if len(names) > 0 {
+		first, last := slices.MinFunc(names, compareNames), slices.MaxFunc(names, compareNames)
+		err = errors.Join(err, s.directory.removeGroupFilters(s.name, first.start, last.start))
+	}
 	for _, name := range names {
 		err = errors.Join(err, s.newSegment(name).remove())
 	}

@@ -172,7 +172,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	s.flushMutex.Lock()
 	s.mutex.Lock()
 	count := s.findSegment(func(p Position) bool { return p.Byte > end.Byte }) + 1
-	dropped := s.segments[count:]
+	dropped, lastStart := s.segments[count:], s.getActive().start
 	s.segments = slices.Clip(s.segments[:count])
 	s.indexer = indexer{}
 	s.marks = nil
@@ -194,6 +194,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	s.readHints = nil
 	s.clearDamage(end.Byte, ^uint64(0))
 	s.truncationCount++
+	s.requestGroupCheck(active.start.Byte)
 	s.updateMissingRanges()
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	s.mutex.Unlock()
@@ -201,7 +202,7 @@ func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 
 	s.discardSegments(dropped)
 	beforeRemoval(dropped)
-	var err error
+	err := s.directory.removeGroupFilters(s.name, active.start, lastStart)
 	for _, current := range slices.Backward(dropped) {
 		err = errors.Join(err, current.remove())
 	}

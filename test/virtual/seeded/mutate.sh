@@ -108,7 +108,7 @@ check_mutation 'eviction reads no object' backup/eviction.go 'err = s.secureRang
 check_mutation 'new history forgets the former objects' core/sequencer/history.go \
 	's.selectLongestUploads()' 'UploadedHistory{}' force-recovery
 # The join of split segments would repair this mutation.
-add_edit storage/engine/join.go 'log.needsJoin = true' 'return'
+add_edit storage/engine/maintenance.go 'log.needsMaintenance = true' 'return'
 check_mutation 'segment ends at a local size' storage/store/write.go \
 	'next.isVersion1() && !active.hasKeptBytes() &&' \
 	'!active.hasKeptBytes() && active.buffer.end >= 4096<<(s.directory.options.SegmentBytes%3) ||' heal $first_upgrade_seed
