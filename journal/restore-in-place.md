@@ -83,6 +83,7 @@ every 50th idempotency key, and looked for refused appends. It reported the expe
 | `--as other-0` gave a plain log, so a topic whose name was in use could not come back as one | A partition stays one under the same index |
 | An undelete or restore onto a dead majority waited for good, and said nothing | It fails after a minute, and the nodes go on |
 | The forced recovery of a closed log timed out, because its leader had completed the deletion | It succeeds |
+| A later test: the copy of a log whose records had all expired once stopped for good. Retention had removed its seal before a segment object had it, and the copy passed a gap only below the first offset | It also passes one at that offset |
 | The repeat of a damaged record's key is stored again, and the command does not warn | The log [refuses keyed appends](#what-a-restore-reads), and the command warns |
 
 A voter that a snapshot overtakes can log "snapshot is not ahead of the replica" once. Omitted producers were only reviewed: they are evicted as by a quota, so their retry gets an error.

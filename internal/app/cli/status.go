@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,9 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 		text.addLine("redundancy: %d logs without a spare voter, at least %d copies of history, %s of history to fetch",
 			status.NoSpareLogCount, status.MinHistoryCopies, formatBytes(status.MissingHistoryBytes))
 	}
-	if !status.HasBackup {
+	if slices.ContainsFunc(status.Problems, func(p *weirv1.Problem) bool { return p.Cause == "restore" }) && !status.HasBackup {
+		text.addLine("the cluster has no backup until its own object store has a copy of its restored logs")
+	} else if !status.HasBackup {
 		text.addLine("the cluster has no backup; see --object-store")
 	}
 	if appends := status.Appends; appends != nil {

@@ -130,7 +130,8 @@ func (s *Source) ReadChunk(ctx context.Context, log ids.LogID, from store.Positi
 func (s *Source) ReadChunkFrom(ctx context.Context, locations []Location, from store.Position) (chunk store.Chunk, err error) {
 	err = s.useLocations(locations, func(objects stream) error {
 		block, err := objects.loadBlockAt(ctx, atByte(from.Byte))
-		if IsLoss(err) && from.Offset < objects.FirstOffset {
+		// A frame without records, such as a seal, may have been removed at the first offset itself.
+		if IsLoss(err) && from.Offset <= objects.FirstOffset {
 			chunk, err = objects.loadBlockAt(ctx, atOffset(objects.FirstOffset))
 			return err
 		} else if err != nil {

@@ -266,3 +266,24 @@ func TestForcedDeletionArchivesTheRecordsOfAnOrigin(t *testing.T) {
 		require.EqualValues(t, 10, recordCount)
 	})
 }
+
+// A log whose records all expire seals its segment, and removes that frame before a segment object has it. Those objects
+// then have a gap at the log's first offset.
+func TestRestoredLogIsCopiedAcrossAGapWithoutRecords(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, first *virtual.Cluster) {
+		createLog(t, first, "log", &weirv1.LogSettings{RetentionMs: 60_000})
+		appendHistory(t, first, "log", 2)
+		time.Sleep(3 * time.Minute)
+		require.EqualValues(t, 2*roundRecordCount, describeLog(t, first, "log").FirstOffset)
+		appendHistory(t, first, "log", 1)
+		expected := readRecords(t, first, "log")
+		time.Sleep(35 * time.Second) // Segment objects follow after half of the retention.
+		first.Destroy()
+
+		second := first.StartSuccessor()
+		restore(t, second, &weirv1.RestoreRequest{})
+		time.Sleep(maxLoss)
+		verifyBackup(t, second)
+		require.Equal(t, expected, readRecords(t, second, "log"))
+	})
+}
