@@ -88,3 +88,23 @@ are scrubbed once the replica votes instead. In `lost-wal-keeps-records`, with a
 
 A source used to answer "behind" to a receiver with more bytes. Bytes from before a forced recovery would then have blocked
 the replica for good, so the source now sends its checkpoint, and the receiver discards what contradicts it.
+
+## A source with a stalled disk
+
+An urgent recovery [left a source](standby.md#two-tests-that-failed-at-random) whose disk stalled after its selection, in every other turn. A review found two holes, and a test for each failed.
+
+- One failure of the healthy source costs 200, and a stalled disk 100. The recovery then chose the hung source, which had not been healthy at its selection and so was never left.
+- A source that waits for its disk scheduler sends notices, which restart the stream's timeout. A hung request in its window therefore held every other snapshot, fill and key file that came from it, for as long as the disk hung.
+
+One rule now covers all of them (`Claim.LimitStalls`). A transfer leaves a source that has a stalled disk and has sent no data for a timeout, if another candidate is healthy, and counts that as a failure of the source.
+The timeout is 150 ms for an urgent transfer and otherwise 3 s. It doubles with each such change, so a slow source that is the only holder still completes. The fetcher puts that source back in its list.
+
+| Option | Result |
+|---|---|
+| A higher cost for a stalled disk than for a failure | Rejected. A recovery would then never try a slow source that alone has the target |
+| A timeout without the report on the disk | Rejected. It would restart transfers between regions, and those that wait for the receiver's disk |
+| A fixed timeout | Rejected. Two sources that stall in turn make no progress |
+| Chosen | `TestStandbyReplacesAFailedVoterWithoutAMiss/hung_disk` failed in 0 of 100 runs. A fill beside a source that waited for 60 s ended within 6 s instead of 60 |
+
+On three real processes, a follower's disk hung beside a standby. If the standby's own disk limit ended with that fault, five runs each of the former and the new rule missed no append, with a longest latency of 231 to 294 ms and 249 to 277 ms.
+If it stayed at 3 W, four runs each missed 10 to 1,438 and 509 to 1,798 of about 16,000 while the history was fetched. That disk is too slow for the load; see `slow-spare`.

@@ -83,7 +83,7 @@ At its small size `s2` cannot check the lag after 30% of the ideal time, as v0.3
 hang, before a report showed it, and stayed until the stream's timeout. An urgent recovery now leaves a source whose disk stalls, if another is healthy: 0 of 78 runs failed.
 Leaving every degraded source made seed 268 fail in 5 of 30 runs, against 2 of 79 without the change and 0 of 37 with this form.
 Unlimited, that made no progress between two sources that stall in turn, so the turn after such a change keeps its source.
-The fetcher does not leave one, because it tries each source once, and the unhealthy one may be the only holder.
+[A rule on progress](snapshot-transfer.md#a-source-with-a-stalled-disk) has since replaced this one.
 
 **A set-up that varies.** `TestStandbyThatIsNotPausedYetSkipsWhatItHasMissed` needs one of four logs on standby within 10 s, which 5 of 60 runs did not reach: its tail came after the other logs', or it gained too little to count
 as a spare. The product was not changed. The test now starts up to six clusters until one reaches that state, and injects its fault once.

@@ -223,14 +223,22 @@ func (s *sourceIterator) explainFailure(ctx context.Context) error {
 	return fmt.Errorf("%w: log=%d unreachableNodes=%v failures=%q", ErrUnavailable, s.log, s.nodes, s.failures)
 }
 
-// tryEach calls use for one source after another until it returns nil.
+// tryEach calls use for one source after another until it returns nil. A node that it leaves for a stalled disk gets another
+// attempt, because it may be the only holder.
 func (s *sourceIterator) tryEach(ctx context.Context, use func(*attempt) error) error {
-	for ctx.Err() == nil {
+	for stallCount := 0; ctx.Err() == nil; {
 		next := s.claimNext(ctx)
 		if next == nil {
 			break
+		} else if next.claim != nil {
+			next.claim.LimitStalls(false, stallCount)
 		}
 		err := use(next)
+		if errors.Is(context.Cause(next.ctx), transfer.ErrSourceStalled) {
+			next.isSlow = true
+			s.nodes = append(s.nodes, next.claim.Node)
+			stallCount++
+		}
 		next.finish(err)
 		if err == nil {
 			return nil

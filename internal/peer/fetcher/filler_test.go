@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
@@ -101,6 +102,37 @@ func TestFillResumesAtAnotherSource(t *testing.T) {
 		receiver.requireHistory(h)
 		require.Equal(t, sizeBytes, receiver.Stats().ReceivedBytes)
 	})
+}
+
+// A source that waits for its disk scheduler sends notices, so its stream never times out.
+func TestFillLeavesAStalledSourceUnlessItIsTheOnlyHolder(t *testing.T) {
+	const stallDuration = time.Minute
+	for name, isOnlyHolder := range map[string]bool{"two holders": false, "one holder": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, nil, func(t *testing.T, c *testCluster) {
+				h := newHistory(testLog, 1, 100, 1000)
+				stalled, other, receiver := c.nodes[0], c.nodes[1], c.nodes[2]
+				stalled.applyEntries(h, len(h.entries))
+				if !isOnlyHolder {
+					other.applyEntries(h, len(h.entries))
+				}
+				receiver.installTail(testLog, stalled)
+				// One request spends the minimum share, and another fills the window.
+				stalled.config.Scheduler.Submit(iosched.Snapshot, 128<<20).Finish()
+				stallEnd := time.AfterFunc(stallDuration, stalled.config.Scheduler.Submit(iosched.Snapshot, 128<<20).Finish)
+				defer stallEnd.Stop()
+				c.suspected.Store(other.id, true)
+				time.AfterFunc(time.Second, func() {
+					c.suspected.Clear()
+					c.stalled.Store(stalled.id, true)
+				})
+				startTime := time.Now()
+				require.NoError(t, receiver.FillLog(t.Context(), testLog))
+				require.Equal(t, isOnlyHolder, time.Since(startTime) > stallDuration/10, "duration=%v", time.Since(startTime))
+				receiver.requireHistory(h)
+			})
+		})
+	}
 }
 
 // The logs with one copy are the larger ones, and have the higher IDs.

@@ -85,8 +85,15 @@ type testCluster struct {
 	t       *testing.T
 	network *network.Network
 	nodes   []*testNode
-	// suspected maps the ID of a suspected node to true.
-	suspected sync.Map
+	// suspected maps the ID of a suspected node to true, and stalled that of a node with a stalled disk.
+	suspected, stalled sync.Map
+}
+
+func (c *testCluster) getHealth(node ids.NodeID) health.Report {
+	if _, isStalled := c.stalled.Load(node); isStalled {
+		return health.Report{FsyncDelay: time.Second}
+	}
+	return health.Report{}
 }
 
 // testNode is an engine and a Fetcher. It stands in for the replicas: the test submits entries and installs tails.
@@ -140,7 +147,7 @@ func (c *testCluster) startNode(id ids.NodeID, addresses map[ids.NodeID]string, 
 	config := Config{
 		Endpoint: transfer.New(transfer.Config{
 			Transport: peers, Scheduler: scheduler, PeerStatus: c.getPeerStatus, Logger: logger,
-			GetHealth: func(ids.NodeID) health.Report { return health.Report{} },
+			GetHealth: c.getHealth,
 		}),
 		Store: n.engine, Scheduler: scheduler, MemoryBytes: 16 << 20, Logger: logger,
 		FindPlacements:    func(logs ...ids.LogID) map[ids.LogID]Placement { return n.findPlacements(len(addresses), logs) },

@@ -41,10 +41,10 @@ type recovery struct {
 	meter        progressMeter
 
 	// Owned by the recovery's goroutine.
-	failureCounts map[ids.NodeID]int
 	retryDelay    time.Duration
-	// hasLeftUnhealthySource says so of the last turn. The next keeps its source, because all may be unhealthy in turn.
-	hasLeftUnhealthySource bool
+	failureCounts map[ids.NodeID]int
+	// stallCount is the number of those failures that were transfer.ErrSourceStalled.
+	stallCount int
 	// acknowledged is nil unless the request allows a tail. It is read again after each installation.
 	acknowledged *engine.AcknowledgedEnd
 }
@@ -63,7 +63,6 @@ func (r *recovery) run() {
 			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 			timer.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
 		}
-		r.hasLeftUnhealthySource = errors.Is(context.Cause(ctx), transfer.ErrSourceUnhealthy)
 		cancel(nil)
 	}
 }
@@ -124,10 +123,15 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	}
 	if err == nil {
 		clear(r.failureCounts)
+		r.stallCount = 0
 		return nil
 	}
+	isStalled := errors.Is(context.Cause(ctx), transfer.ErrSourceStalled)
+	if isStalled {
+		r.stallCount++
+	}
 	// A failed installation counts too, or a source with an unusable checkpoint would be chosen forever.
-	if ctx.Err() == nil {
+	if ctx.Err() == nil || isStalled {
 		r.failureCounts[source]++
 	}
 	return fmt.Errorf("snapshot from node=%d: %w", source, err)

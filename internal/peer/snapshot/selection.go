@@ -20,9 +20,7 @@ func (r *recovery) claimSource() (*transfer.Claim, Request) {
 	claim := m.config.Endpoint.ClaimSource(r.request.Sources, r.computeSourceCost, r.interrupt)
 	if claim != nil {
 		r.activeSource = claim.Node
-		if r.request.Urgent && !r.hasLeftUnhealthySource {
-			claim.SetUrgent()
-		}
+		claim.LimitStalls(r.request.Urgent, r.stallCount)
 	}
 	return claim, r.request
 }

@@ -90,8 +90,10 @@ func (e *Endpoint) readReplies(ctx context.Context, stream *transport.Stream, pu
 		case header.Kind == ReplyChunk && imports == nil:
 			err = fmt.Errorf("%w: the response has an unexpected chunk", transport.ErrMalformed)
 		case header.Kind == ReplyChunk:
+			e.recordSourceData(stream.Peer())
 			err = e.receiveChunk(ctx, stream, pull, header, imports)
 		case len(payload) > 0 && pull.OnNotice != nil:
+			e.recordSourceData(stream.Peer())
 			err = pull.OnNotice(payload)
 		}
 	}

@@ -29,8 +29,8 @@ const (
 
 var (
 	errSourceSuspected = errors.New("source is suspected")
-	// ErrSourceUnhealthy is the cause of an interruption that Claim.SetUrgent allows.
-	ErrSourceUnhealthy = errors.New("source has become unhealthy")
+	// ErrSourceStalled is the cause of an interruption that Claim.LimitStalls allows.
+	ErrSourceStalled = errors.New("source has a stalled disk and sends no data")
 )
 
 // sourceNode is what all transfers know about one node as a source.
@@ -38,6 +38,8 @@ type sourceNode struct {
 	ownPullCount, reportedPullCount             int
 	bytesPerSecond                              float64
 	reportedAt, failedAt, measuredAt, claimedAt time.Time
+	// dataAt is the arrival of the last chunk, or notice with a payload.
+	dataAt time.Time
 }
 
 // getRate returns 0 unless the rate is recent.
@@ -60,9 +62,11 @@ type Claim struct {
 	interrupt context.CancelCauseFunc
 	// candidates are the nodes from which Node was selected.
 	candidates []ids.NodeID
-	// wasSlow and wasHealthy describe Node at its selection.
-	wasSlow, wasHealthy bool
-	isUrgent            bool
+	// wasSlow describes Node at its selection.
+	wasSlow bool
+	// stallTimeout is 0 without LimitStalls.
+	stallTimeout time.Duration
+	startTime    time.Time
 }
 
 // ClaimSource selects the cheapest of nodes that is not suspected, and of equal ones the least recently used. It returns nil
@@ -72,7 +76,7 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	bestRate := e.findBestRate(nodes)
-	claim := &Claim{endpoint: e, interrupt: interrupt, candidates: slices.Clone(nodes)}
+	claim := &Claim{endpoint: e, interrupt: interrupt, candidates: slices.Clone(nodes), startTime: time.Now()}
 	var best *sourceNode
 	bestCost := 0
 	for _, node := range nodes {
@@ -87,7 +91,6 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 		return nil
 	}
 	claim.wasSlow = best.isSlow(bestRate)
-	claim.wasHealthy = e.isHealthy(claim.Node)
 	best.ownPullCount++
 	best.claimedAt = time.Now()
 	e.claims[claim] = struct{}{}
@@ -97,12 +100,23 @@ func (e *Endpoint) ClaimSource(nodes []ids.NodeID, getCost func(ids.NodeID) int,
 // IsSuspected reports whether ClaimSource skips node.
 func (e *Endpoint) IsSuspected(node ids.NodeID) bool { return e.config.PeerStatus(node).IsSuspected() }
 
-// SetUrgent also interrupts the claim if its source's disk stalls while another candidate is healthy. A report of a hung
-// disk can arrive just after the selection. The caller must then claim again among all candidates.
-func (c *Claim) SetUrgent() {
+// LimitStalls also interrupts the claim once its source has sent no data for a timeout, if its disk is stalled and another
+// candidate is healthy. A stream's own timeout is too long for an urgent transfer, and the notices of a source that waits for
+// its disk scheduler restart it. Each of the transfer's stallCount earlier interruptions doubles the timeout, because the
+// stalled source may be the only one that has the data.
+func (c *Claim) LimitStalls(isUrgent bool, stallCount int) {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
-	c.isUrgent = true
+	timeout := c.endpoint.config.ProgressTimeout
+	if isUrgent {
+		timeout = stalledFsyncDelay
+	}
+	c.stallTimeout = timeout << stallCount
+}
+
+// isOverdue requires the mutex.
+func (c *Claim) isOverdue() bool {
+	return c.stallTimeout > 0 && min(time.Since(c.startTime), time.Since(c.endpoint.findSourceNode(c.Node).dataAt)) >= c.stallTimeout
 }
 
 // GetRate returns the recent bytes per second of the source, or 0.
@@ -167,6 +181,12 @@ func (e *Endpoint) recordSourceLoad(node ids.NodeID, pullCount int) {
 	source.reportedAt = time.Now()
 }
 
+func (e *Endpoint) recordSourceData(node ids.NodeID) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.findSourceNode(node).dataAt = time.Now()
+}
+
 // computeSourceCost rates node among sources of which the fastest has bestRate. The caller holds the mutex.
 func (e *Endpoint) computeSourceCost(node ids.NodeID, bestRate float64) int {
 	source := e.findSourceNode(node)
@@ -200,8 +220,8 @@ func (e *Endpoint) interruptClaims() {
 	for claim := range e.claims {
 		if e.IsSuspected(claim.Node) {
 			claim.interrupt(errSourceSuspected)
-		} else if claim.isUrgent && claim.wasHealthy && e.isStalled(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
-			claim.interrupt(ErrSourceUnhealthy)
+		} else if claim.isOverdue() && e.isStalled(claim.Node) && slices.ContainsFunc(claim.candidates, e.isHealthy) {
+			claim.interrupt(ErrSourceStalled)
 		}
 	}
 }
