@@ -85,7 +85,10 @@ func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer,
 	goClient.AppendAsync(context.Background(), log.name, batch, func(result client.AppendResult, err error) {
 		defer calls.Done()
 		s.endAppend(operation, result, err)
-		if err == nil {
+		if errors.Is(err, client.ErrBusy) {
+			log.busyTime.Store(int64(operation.EndTime))
+		} else if err == nil {
+			log.acknowledgedSendTime.Store(int64(operation.StartTime))
 			select {
 			case log.acknowledged <- struct{}{}:
 			default:

@@ -83,6 +83,8 @@ func (s *scenario) startCopyChecks(log ids.LogID) (stop func()) {
 // offsetRange is the offsets from start up to, and not including, end.
 type offsetRange struct{ start, end uint64 }
 
+func (r offsetRange) contains(offset uint64) bool { return r.start <= offset && offset < r.end }
+
 // storeLayout is what the names of a store's files say.
 type storeLayout struct {
 	// firstOffset is math.MaxUint64 without a file.
@@ -160,7 +162,7 @@ func TestStoreLayoutHasOnlyRecordsOfStore(t *testing.T) {
 }
 
 func (l storeLayout) isMissing(offset uint64) bool {
-	return slices.ContainsFunc(l.missing, func(r offsetRange) bool { return r.start <= offset && offset < r.end })
+	return slices.ContainsFunc(l.missing, func(r offsetRange) bool { return r.contains(offset) })
 }
 
 // tailReplica is a voter that has never had the log's first record.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -20,6 +21,8 @@ type logState struct {
 	name  string
 	// acknowledged gets a value, if a goroutine waits for one, whenever a publisher's append is acknowledged.
 	acknowledged chan struct{}
+	// acknowledgedSendTime is when the last of those appends was sent, and busyTime when one last got BUSY, as time.Durations.
+	acknowledgedSendTime, busyTime atomic.Int64
 	// periodStartTime begins the current history.Period, and periods has those that have ended.
 	periodStartTime time.Duration
 	periods         []endedPeriod
@@ -27,6 +30,8 @@ type logState struct {
 	change *forcedChange
 	// maxFirstOffset is the end of the records that retention may have removed.
 	maxFirstOffset uint64
+	// lostPrefixEnd is the end of the records whose loss the operator has accepted in recoverRestoredLog.
+	lostPrefixEnd uint64
 	// requestedTrims has the offsets of trimLog that were not refused. One of this period has confirmed minFirstOffset.
 	requestedTrims []uint64
 	minFirstOffset uint64

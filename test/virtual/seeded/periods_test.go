@@ -22,6 +22,8 @@ type forcedChange struct {
 	// The operator may have erased every copy of the records from erasedOffset on that were sent before erasureTime.
 	erasedOffset uint64
 	erasureTime  time.Duration
+	// erasedHistory is what the survivor lacks, and no preserved replica had with its history.
+	erasedHistory offsetRange
 	// trimmedOffset is the end of the records that retention may have removed before the change.
 	trimmedOffset uint64
 }
@@ -58,8 +60,8 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 			return err
 		}
 		require.GreaterOrEqual(s.t, contents.FirstOffset, log.minFirstOffset, "a confirmed trim was undone")
-		if contents.FirstOffset > log.maxFirstOffset {
-			if err := s.requireOnlyGapBefore(ctx, log, contents.FirstOffset); err != nil {
+		if fromOffset := max(log.maxFirstOffset, log.lostPrefixEnd); contents.FirstOffset > fromOffset {
+			if err := s.requireOnlyGapBetween(ctx, log, fromOffset, contents.FirstOffset); err != nil {
 				return err
 			}
 		}
@@ -71,13 +73,13 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 	})
 }
 
-// requireOnlyGapBefore requires that log has removed no record from maxFirstOffset up to firstOffset. It returns the error of
+// requireOnlyGapBetween requires that log has removed no record from fromOffset up to firstOffset. It returns the error of
 // a read that shows neither.
-func (s *scenario) requireOnlyGapBefore(ctx context.Context, log *logState, firstOffset uint64) error {
+func (s *scenario) requireOnlyGapBetween(ctx context.Context, log *logState, fromOffset, firstOffset uint64) error {
 	node := s.drawMember()
 	// A read passes a gap.
-	_, err := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(log.maxFirstOffset), Limit: 1})
-	if log.maxFirstOffset > 0 && weirv1.ExtractError(err).GetRecoveryGeneration() > 0 {
+	_, err := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: &fromOffset, Limit: 1})
+	if fromOffset > 0 && weirv1.ExtractError(err).GetRecoveryGeneration() > 0 {
 		// A forced recovery has lost the end of an earlier trim. The lost offsets must then extend to firstOffset.
 		_, err = node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(firstOffset - 1), Limit: 1})
 		if weirv1.ExtractError(err).GetRecoveryGeneration() > 0 {
@@ -156,7 +158,8 @@ func (s *scenario) describeRecovery(log *logState, former history.Contents, peri
 	trimmedOffset := max(period.trimmedOffset, change.trimmedOffset)
 	isEvicted := s.findEvictedBeforeArchives(log)
 	for id, operation := range log.appends {
-		isErased := operation.Offset >= change.erasedOffset && operation.StartTime < change.erasureTime
+		isErased := (operation.Offset >= change.erasedOffset || change.erasedHistory.contains(operation.Offset)) &&
+			operation.StartTime < change.erasureTime
 		if isErased || operation.Offset < trimmedOffset || isEvicted(operation.Offset) {
 			recovery.IsArchived[id] = true
 		}

@@ -80,6 +80,7 @@ func (s *scenario) checkProgress() {
 	for _, node := range s.listActiveNodes() {
 		node.LosePowerBeforeWrite(0)
 	}
+	defer s.startReplicaSampling()()
 	time.Sleep(resumeTimeout - weirv1.DefaultAppendTimeout)
 	faultyNames := virtual.ListNames(s.listFaultyNodes()...)
 	observer := s.findObserver(faultyNames)
@@ -125,15 +126,25 @@ func (s *scenario) probeLog(observer *virtual.Node, log *logState) (result probe
 
 // appendProbe appends from virtual.ClientHost, whose links have no faults. It repeats a call that fails before the
 // timeout, as one to a log that has been deleted and created again does.
+//
+// With smallBacklogEntries and slower disks, the other publishers overload a log, which then refuses a part of all appends. If they
+// get BUSY meanwhile, one of their appends that is sent and acknowledged in the time of the probe counts in its place.
 func (s *scenario) appendProbe(log *logState) error {
 	ctx, cancel := context.WithTimeout(s.t.Context(), weirv1.DefaultAppendTimeout)
 	defer cancel()
-	return virtual.Retry(ctx, weirv1.DefaultAppendTimeout, func(ctx context.Context) error {
+	startTime := int64(s.getTime())
+	err := virtual.Retry(ctx, weirv1.DefaultAppendTimeout, func(ctx context.Context) error {
 		operation, record := s.beginAppend(log.probeWriter, log)
 		result, err := s.Client.AppendBatch(ctx, log.name, client.Batch{Records: []client.Record{record}})
 		s.endAppend(operation, result, err)
+		s.logEvent("has sent a probe", "log", log.name, "send_time", operation.StartTime, "error", err)
 		return err
 	})
+	isOverloaded := s.Nodes[0].Settings.BacklogLimitEntries == smallBacklogEntries && log.busyTime.Load() >= startTime
+	if isOverloaded && log.acknowledgedSendTime.Load() >= startTime {
+		return nil
+	}
+	return err
 }
 
 func (s *scenario) checkProbe(result probe, faultyNames []string) {

@@ -63,18 +63,24 @@ var missingKeysPattern = regexp.MustCompile(`the records on (\S+) could not be v
 
 // requestRecovery returns nil if the node refuses, as it must for a log that has its majority.
 func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.RecoverLogResponse {
+	response, _ := s.recoverLog(node, logName, "") // The error is logged.
+	return response
+}
+
+// recoverLog lets the node choose the survivor if fromNode is empty.
+func (s *scenario) recoverLog(node *virtual.Node, logName, fromNode string) (*weirv1.RecoverLogResponse, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 	defer cancel()
 	startTime := s.getTime()
-	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
+	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: fromNode})
 	// The operator accepts the loss, and repeatKeys checks that no key of its own is among it.
 	if match := missingKeysPattern.FindStringSubmatch(fmt.Sprint(err)); match != nil {
 		s.logEvent("accepts a recovery without some key files", "log", logName, "error", err)
 		response, err = node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true, FromNode: match[1]})
 	}
 	s.recordRecoveryCall(logName, startTime)
-	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "response", response, "error", err)
-	return response
+	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "from_node", fromNode, "response", response, "error", err)
+	return response, err
 }
 
 // exportArchive records the contents of an archive and deletes it, which the cluster needs to be healthy again.

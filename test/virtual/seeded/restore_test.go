@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,12 +44,14 @@ type erasure struct {
 	*scenario
 	logIDs  []uint64
 	changes []forcedChange
+	// completeOffsets has, for each log, the erasedOffset of the preserved replicas that lack no history.
+	completeOffsets []uint64
 }
 
 // beginErasure ends the period of every log. Every replica then has the records of those periods.
 func (s *scenario) beginErasure() *erasure {
 	s.restoreHealth()
-	e := &erasure{scenario: s}
+	e := &erasure{scenario: s, completeOffsets: make([]uint64, len(s.logs))}
 	for _, log := range s.logs {
 		require.NoError(s.t, s.endPeriod(log, time.Minute), "read %s", log.name)
 		endOffset := log.getLastPeriod().EndOffset()
@@ -85,6 +89,9 @@ func (e *erasure) preserveRecords(nodes []*virtual.Node, endProcesses func()) {
 			if index := slices.Index(e.logIDs, replica.LogId); index >= 0 && hasStore(node, replica.LogId) {
 				e.logEvent("preserves", "replica", replica)
 				e.changes[index].erasedOffset = max(e.changes[index].erasedOffset, replica.AppliedOffset)
+				if !replica.LacksHistory {
+					e.completeOffsets[index] = max(e.completeOffsets[index], replica.AppliedOffset)
+				}
 			}
 		}
 	}
@@ -193,14 +200,23 @@ func (s *scenario) restoreChangedCluster() {
 	restoredCount := drawElement(s.random, len(nodes), 2+s.random.IntN(len(nodes)-1))
 	e.changePlacement()
 	e.restoreDisks(nodes[:restoredCount], nodes[restoredCount:], true)
+	e.recoverChangedCluster(nodes[0])
+}
+
+// recoverChangedCluster starts the members, and makes the calls to node that its status asks for.
+func (e *erasure) recoverChangedCluster(node *virtual.Node) {
+	s := e.scenario
 	s.healFaults()
 	s.sleepBetween(2*time.Second, 4*time.Second)
 	s.WaitUntil("the restored cluster is healthy", func(ctx context.Context) error {
-		status, _ := nodes[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{}) // The next attempt repeats a failed call.
+		status, _ := node.Admin.GetStatus(ctx, &weirv1.GetStatusRequest{}) // The next attempt repeats a failed call.
 		for _, problem := range status.GetProblems() {
 			for _, name := range problem.Logs {
-				if (problem.Cause == "possible-loss" || problem.Cause == "missing-copy") && s.requestRecovery(nodes[0], name) == nil {
-					return fmt.Errorf("the recovery of %s is refused: %v", name, problem)
+				if problem.Cause != "possible-loss" && problem.Cause != "missing-copy" {
+					continue
+				}
+				if err := e.recoverRestoredLog(node, name); err != nil {
+					return fmt.Errorf("the recovery of %s is refused: %w: %v", name, err, problem)
 				}
 			}
 		}
@@ -216,6 +232,26 @@ func (s *scenario) restoreChangedCluster() {
 	}
 	s.restoreHealth()
 	e.beginPeriods()
+}
+
+// missingHistoryPattern matches the refusal of a survivor with only a tail. It captures its name and its last missing offset.
+var missingHistoryPattern = regexp.MustCompile(`on (\S+), lacks offsets \d+ to (\d+)`)
+
+// recoverRestoredLog accepts a survivor that lacks history. A copy from the middle of a move has only a tail, and the other copies
+// may be from after that move. The missing records must be in an archive if a preserved replica had them.
+func (e *erasure) recoverRestoredLog(node *virtual.Node, logName string) error {
+	_, err := e.recoverLog(node, logName, "")
+	match := missingHistoryPattern.FindStringSubmatch(fmt.Sprint(err))
+	index := slices.IndexFunc(e.logs, func(log *logState) bool { return log.name == logName })
+	if match == nil || index < 0 || e.changes[index].keptOffset > 0 {
+		return err
+	}
+	lastOffset, err := strconv.ParseUint(match[2], 10, 64)
+	require.NoError(e.t, err)
+	e.logs[index].lostPrefixEnd = lastOffset + 1
+	e.changes[index].erasedHistory = offsetRange{e.completeOffsets[index], lastOffset + 1}
+	_, err = e.recoverLog(node, logName, match[1])
+	return err
 }
 
 // replaceLostMajority erases the disks of a log's majority, recovers what has no majority left, and starts

@@ -84,7 +84,8 @@ func (s *scenario) checkTrims(log *logState, ended endedPeriod) {
 			"a log without retention lacks append=%+v", *operation)
 	}
 	for _, trim := range log.trims {
-		if !containsCall(period, trim.startTime, trim.endTime) || slices.Contains(log.requestedTrims, trim.firstOffset) {
+		if !containsCall(period, trim.startTime, trim.endTime) || trim.firstOffset == log.lostPrefixEnd ||
+			slices.Contains(log.requestedTrims, trim.firstOffset) {
 			continue
 		}
 		if !log.hasAgeLimit() {

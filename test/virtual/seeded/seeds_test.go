@@ -26,6 +26,8 @@ var (
 const (
 	actionsPerSeed = 10
 	maxActionPause = 1200 * time.Millisecond
+	// smallBacklogEntries is the backlog limit of a third of the seeds.
+	smallBacklogEntries = 32
 	// heapGrowthPercent spaces the collections, each of which scans thousands of stacks.
 	heapGrowthPercent = 300
 )
@@ -153,7 +155,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 	// A short repair delay replaces the replicas of crashed nodes, and a small backlog makes followers take snapshots.
 	repairAfter := drawElement(random, 2*time.Second, 5*time.Minute, 5*time.Minute)
-	backlogLimitEntries := drawElement(random, 32, 100_000, 100_000)
+	backlogLimitEntries := drawElement(random, smallBacklogEntries, 100_000, 100_000)
 	memoryLimit := drawElement(random, 256*config.MiB, 256*config.MiB, config.GiB)
 	options := virtual.Options{
 		NodeCount: drawElement(random, 3, 3, 4, 5, 5),
