@@ -82,11 +82,13 @@ After a rollback without a trace, `test/sim` suspected no node until the victim 
 
 **Seed 268** failed in 4 of 183 runs with "a log with a healthy majority takes no appends". The first guess was a stalled recovery. The run now logs every replica four times a second while it checks progress, and that showed a log
 that committed all the time. It had a backlog limit of 32 entries and needed a follower with fsyncs of 60 ms. Only a checkpoint returns credit, so it carried 16 to 50 appends/s, the least while that follower fetched its history, and refused
-about 15 more each second. The probe got `BUSY` three or four times in its 2 s. That is the documented result of an overload, and does not break P5.
+about 15 more each second. The probe got `BUSY` three or four times in its 2 s. That is the documented result of an overload, and does not break P5. The fourth failure preceded this logging, and its last attempt had gone to an entry node without a leader.
 
 With that limit only, and only while the other publishers get `BUSY`, one of their appends that is sent and acknowledged within the probe's 2 s now counts in its place. It proves the same bound. Pausing those publishers would have changed the workload.
 Requiring 32 acknowledgements was tried first, and one failed run had only 32 entries in all.
 
 **Seed 191** failed in 2 of 29 runs because a recovery was refused. A log had one replica and moved. The copy of its target had only a tail, and the copy of its source was from after the move. `weir log recover` named the missing offsets and asked for `--from`,
 as [documented](../docs/recovery.md), and the test repeated the same call. It now accepts that loss, if the log was moved. Each missing record that another copy had must still be in an archive, and the log may lack nothing else.
-A temporary action forced this case, and passed in 24 seeds.
+A temporary action forced this case, and 24 seeds that drew from it and `change-retention` passed.
+
+The mutation "eviction becomes a trim" was found only at seeds 44 to 64 with the actions `heal` and `restart`, whose runs are too short to evict much. With `lose-object` it fails all of the first six seeds that evict, as it does with `lend-replica` and `repeat-keys`.

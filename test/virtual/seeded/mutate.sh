@@ -103,7 +103,7 @@ check_mutation 'unmasked store gets a manifest' storage/store/manifest_file.go \
 	heal $first_upgrade_seed
 check_mutation 'no store is converted' storage/engine/convert.go 'v == nil || !v.isUpgraded' 'true' heal $first_upgrade_seed
 check_mutation 'eviction becomes a trim' storage/engine/eviction.go \
-	'l.state.AdvanceStart(start)' 'l.state.AdvanceStart(start); l.state.TrimmedOffset = start.Offset' 'heal|restart'
+	'l.state.AdvanceStart(start)' 'l.state.AdvanceStart(start); l.state.TrimmedOffset = start.Offset' lose-object
 check_mutation 'eviction reads no object' backup/eviction.go 'err = s.secureRange(ctx, local, locations, extent)' '' lose-object
 check_mutation 'new history forgets the former objects' core/sequencer/history.go \
 	's.selectLongestUploads()' 'UploadedHistory{}' force-recovery
