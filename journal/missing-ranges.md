@@ -45,6 +45,24 @@ The survivor with the newest entries can be a tail, while an older replica has i
 new replica could ever get the history, and H1 would keep the log at one voter. The recovery then needs `--from`, archives the survivor's earlier records, and starts the log
 after the range. That reuses the local trim of a full disk, which the leader later proposes.
 
+### The rollback of a tail
+
+That rule [gave up a whole history for an empty tail](regression-scripts.md#operator-5-a-survivor-with-a-tail), which v0.3.0 had kept.
+
+| Option | Why not, or why |
+|---|---|
+| Keep both sides, and turn the range into a gap of offsets | Every frame of the tail would need a new position and hash. The log would also have a producer's later records without its earlier ones |
+| Always keep the older side | One old record would displace hours of new ones |
+| A flag for the side | The dry run already shows the result, and the other side is archived |
+| Keep the side with more records | Chosen. It needs `--from` unless no reachable node has a record after its first missing range. A whole history that is at least as long goes first |
+
+The catalog needs no new field: a recovery whose offset is not beyond the range's start, and that gives up no prefix, reports the loss of everything after it.
+The survivor archives its later frames and unapplied entries, installs a salvaged checkpoint that ends at the range, and then truncates its store. After a crash before that truncation the
+later segments are unconnected, so the repeated command archives them once more and removes them.
+
+The salvage starts from the tail's state, which has the newest cursors, and limits its cursors, gaps, marks, key floor and uploads to the new end. The verification of the key files stops there too.
+A survivor that has evicted all records before its range still keeps the tail, because no local frame describes the end of the older side.
+
 ## Results
 
 Three processes and the load generator on four shared cores, with data on a tmpfs and default limits but 2 GiB of memory. One follower is killed, the history

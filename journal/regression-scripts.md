@@ -53,10 +53,9 @@ and operator-7, whose result message had listed a directory while the node remov
 ### operator-5: a survivor with a tail
 
 A follower has 1,000 records and a cursor at 900, misses 15,000 records, returns on a slow link, and then is the only survivor. With ffa0747 it was receiving a snapshot,
-and the recovered log kept its records. Now it has taken a tail, so the recovery [refuses without `--from`](missing-ranges.md#forced-recoveries). With that flag the cursor
-is kept, the 1,000 records are in an archive, and a read from the cursor reports their loss. The log itself is empty, because nothing was appended after the tail's start.
+and the recovered log kept its records. At d7dbc247 it had taken a tail, so the recovery [refused without `--from`](missing-ranges.md#forced-recoveries). With that flag the cursor
+was kept, the 1,000 records were in an archive, and a read from the cursor reported their loss. The log itself was empty, because nothing was appended after the tail's start.
 
-Keeping the older records instead needs a rollback of the tail: archive it, truncate the store below its durable checkpoint, and salvage a state, each safe against a crash.
-If the tail has records, the operator must also choose a side. That was not built (older-records in the known issues).
+That was older-records in the known issues. The recovery now [rolls the tail back](missing-ranges.md#the-rollback-of-a-tail).
 
 The test of that case stopped virtual time. A read repeated its view without a delay while the store had removed records whose trim the log had not yet committed. It now waits 1 ms.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 )
 
 var errArchived = errors.New("a forced operation has archived the replica")
@@ -70,14 +71,23 @@ func (n *Node) dropMissingHistory(ctx context.Context, log ids.LogID, logName st
 	if err != nil {
 		return err
 	}
-	if len(prefix.Extents()) > 0 {
-		id, err := n.archives.CopyRuns(archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery}, prefix)
-		if err != nil {
-			return err
-		}
-		n.config.Logger.Warn("archived the records before the missing ones of a recovered log; see 'weir archive'", "archive", id, "log", logName)
+	if err := n.archiveExcerpt(log, logName, prefix, 0); err != nil {
+		return err
 	}
 	return n.engine.DropMissingHistory(ctx, log)
+}
+
+// archiveExcerpt copies the records of excerpt, if it has any, to an archive. The log keeps the records below sharedOffset.
+func (n *Node) archiveExcerpt(log ids.LogID, logName string, excerpt engine.Excerpt, sharedOffset uint64) error {
+	if len(excerpt.Extents()) == 0 {
+		return nil
+	}
+	origin := archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery, SharedOffset: sharedOffset}
+	id, err := n.archives.CopyRuns(origin, excerpt)
+	if err == nil {
+		n.config.Logger.Warn("archived the records that missing ones separate from a recovered log; see 'weir archive'", "archive", id, "log", logName)
+	}
+	return err
 }
 
 // archiveRunsAfterDamage copies the intact records that damage separates from the end of the local replica of log, before

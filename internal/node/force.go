@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -25,8 +26,8 @@ type StoredOffsets struct {
 	Extent store.Extent
 	// Trimmed is the offset below which the files show that retention has removed all records.
 	Trimmed uint64
-	// MissingEnd is the offset after the last range of which the node has no copy, or 0.
-	MissingEnd uint64
+	// Missing describes the ranges of which the node has no copy.
+	Missing engine.MissingHistory
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
 	// MayFollowEviction means that the store is that of an unfinished snapshot, which may begin after records that its source has evicted.
@@ -41,9 +42,18 @@ type StoredOffsets struct {
 // retention of settings at now explains why it has no earlier records, and otherwise 0.
 // The files of those records may have been lost. A store with missing ranges begins, in this sense, after the last.
 func (o StoredOffsets) FindUnverifiedStart(settings catalog.Settings, now time.Time) uint64 {
-	if o.MissingEnd > 0 {
-		return o.MissingEnd
+	return cmp.Or(o.Missing.EndOffset, o.findUnverifiedStoreStart(settings, now))
+}
+
+// CountUsablePrefix returns Missing.PrefixRecordCount, or 0 if the files of still earlier records may have been lost.
+func (o StoredOffsets) CountUsablePrefix(settings catalog.Settings, now time.Time) uint64 {
+	if o.findUnverifiedStoreStart(settings, now) > 0 {
+		return 0
 	}
+	return o.Missing.PrefixRecordCount
+}
+
+func (o StoredOffsets) findUnverifiedStoreStart(settings catalog.Settings, now time.Time) uint64 {
 	start := o.Extent.Start
 	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
 	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
@@ -75,12 +85,12 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 			return offsets, err
 		}
 	}
-	offsets.MissingEnd, err = n.engine.FindMissingEnd(log)
+	offsets.Extent, err = n.engine.FindStoredExtent(log)
 	if err != nil {
 		return offsets, err
 	}
-	offsets.Extent, err = n.engine.FindStoredExtent(log)
 	offsets.Store = offsets.Extent.End.Offset
+	offsets.Missing, err = n.engine.DescribeMissingHistory(log, max(offsets.Store, offsets.Replica))
 	offsets.MayFollowEviction = offsets.Extent.Start.Offset > offsets.Replica && n.config.Objects != nil && n.config.Objects.MayEvict(log)
 	if (offsets.Replica == 0 && offsets.Extent.Start.Offset > 0) || offsets.MayFollowEviction {
 		offsets.Trimmed = n.engine.FindTrimmedOffset(log)
@@ -114,6 +124,7 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
+// One that lacks only records from planned.Offset on continues before its first missing range.
 // It fails if the log would continue before planned.Offset, or lacks records after planned.LostPrefixEnd, because consumers
 // would not learn of that.
 func (n *Node) ForceSoleVoter(
@@ -125,6 +136,9 @@ func (n *Node) ForceSoleVoter(
 	if err := n.salvageRecords(ctx, log, settings, planned.LostPrefixEnd); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
+	if err := n.rollBackToPrefix(ctx, log, logName, settings, planned); err != nil {
+		return fmt.Errorf("end log=%d before its missing records: %w", log, err)
+	}
 	offsets, err := n.FindStoredOffsets(log)
 	if err != nil {
 		return err
@@ -134,12 +148,12 @@ func (n *Node) ForceSoleVoter(
 		return fmt.Errorf("%w: the records of log %q end at offset %d, before the planned offset %d; repeat the command",
 			catalog.ErrPrecondition, logName, endOffset, planned.Offset)
 	}
-	if offsets.MissingEnd > planned.LostPrefixEnd {
+	if offsets.Missing.EndOffset > planned.LostPrefixEnd {
 		return fmt.Errorf("%w: the replica of log %q lacks records before offset %d; repeat the command",
-			catalog.ErrPrecondition, logName, offsets.MissingEnd)
-	} else if offsets.MissingEnd > 0 {
+			catalog.ErrPrecondition, logName, offsets.Missing.EndOffset)
+	} else if offsets.Missing.EndOffset > 0 {
 		if err := n.dropMissingHistory(ctx, log, logName); err != nil {
-			return fmt.Errorf("remove the records of log=%d before offset=%d: %w", log, offsets.MissingEnd, err)
+			return fmt.Errorf("remove the records of log=%d before offset=%d: %w", log, offsets.Missing.EndOffset, err)
 		}
 	}
 	if err := n.archiveRunsAfterDamage(log, logName, endOffset); err != nil {
@@ -182,9 +196,7 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	if status.LastIndex > 0 && offsets.Store <= max(offsets.Replica, status.NextOffset) {
 		return nil
 	}
-	index := max(uint64(status.ID.Generation()), status.LastIndex>>salvageIndexShift+1) << salvageIndexShift
-	keyWindow := cmp.Or(settings.IdempotencyWindow, replica.DefaultKeyWindow)
-	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
+	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, computeSalvageIndex(&status.Status), getKeyWindow(settings))
 	if err != nil {
 		return err
 	}
@@ -196,4 +208,35 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	}
 	checkpoint.Term = max(checkpoint.Term, status.Term)
 	return n.engine.InstallSalvage(ctx, log, checkpoint)
+}
+
+func computeSalvageIndex(status *replica.Status) uint64 {
+	return max(uint64(status.ID.Generation()), status.LastIndex>>salvageIndexShift+1) << salvageIndexShift
+}
+
+func getKeyWindow(settings catalog.Settings) time.Duration {
+	return cmp.Or(settings.IdempotencyWindow, replica.DefaultKeyWindow)
+}
+
+// rollBackToPrefix ends the local replica of log before its first missing range, if planned reports the loss of all later
+// records. It first archives those.
+func (n *Node) rollBackToPrefix(ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, planned catalog.Recovery) error {
+	statuses := n.ReplicaStatuses(log)
+	offsets, err := n.FindStoredOffsets(log)
+	if err != nil || len(statuses) == 0 || offsets.Missing.PrefixRecordCount == 0 ||
+		planned.LostPrefixEnd > 0 || planned.Offset > offsets.Missing.PrefixEndOffset {
+		return err
+	}
+	rollback, err := n.engine.PlanRollback(log, computeSalvageIndex(&statuses[0].Status), getKeyWindow(settings))
+	if err != nil {
+		return err
+	}
+	if rollback.PrefixEndOffset != offsets.Missing.PrefixEndOffset || rollback.SuffixEndOffset < max(offsets.Store, offsets.Replica) {
+		return fmt.Errorf("%w: the records of log %q have changed during the recovery; repeat the command", catalog.ErrPrecondition, logName)
+	}
+	if err := n.archiveExcerpt(log, logName, rollback.Suffix, rollback.PrefixEndOffset); err != nil {
+		return err
+	}
+	rollback.Checkpoint.Term = max(rollback.Checkpoint.Term, statuses[0].Term)
+	return n.engine.InstallRollback(ctx, log, rollback.Checkpoint)
 }

@@ -69,7 +69,7 @@ func (n *Node) verifyKeyFiles(ctx context.Context, log ids.LogID, class iosched.
 
 // RepairKeyFiles is keyfiles.Log.Repair for the node's replica of log. Without a running one, it repairs the files beside the log's store
 // from peers, which are replicas of other nodes.
-func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID, peers ...ids.ReplicaID) error {
+func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID, endOffset uint64, peers ...ids.ReplicaID) error {
 	var hasState, isPublished bool
 	err := n.InspectReplica(ctx, log, false, func(r *replica.Replica) {
 		hasState, isPublished = r.Status().LastIndex > 0, r.HasPublishedKeyFiles()
@@ -78,7 +78,7 @@ func (n *Node) RepairKeyFiles(ctx context.Context, log ids.LogID, peers ...ids.R
 		return ctx.Err()
 	}
 	if files := n.keyFiles.FindLog(log); err == nil && hasState && isPublished && files != nil {
-		return files.Repair(ctx)
+		return files.Repair(ctx, endOffset)
 	} else if err == nil && hasState {
 		return ErrReplicaStarting
 	}

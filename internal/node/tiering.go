@@ -104,7 +104,7 @@ func (n *Node) FindUnverifiedStart(ctx context.Context, log ids.LogID, offsets S
 
 // findUploadedPrefix returns nil, and no error, unless only an eviction can explain where the store of log begins.
 func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) (*sequencer.UploadedPrefix, error) {
-	if offsets.MissingEnd > 0 || offsets.FindUnverifiedStart(settings, time.Now()) == 0 || n.config.Objects == nil || !n.config.Objects.MayEvict(log) {
+	if offsets.Missing.EndOffset > 0 || offsets.FindUnverifiedStart(settings, time.Now()) == 0 || n.config.Objects == nil || !n.config.Objects.MayEvict(log) {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, prefixSearchTimeout)

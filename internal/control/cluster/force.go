@@ -3,9 +3,11 @@ package cluster
 // This file is the part of a forced recovery that runs on the nodes which forcedrecovery.Coordinator calls.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -55,7 +57,7 @@ func (s *session) reportRecords(
 		} else if err != nil {
 			return nil, err
 		}
-		err = s.node.RepairKeyFiles(ctx, log, s.listPeerReplicas(log, sources)...)
+		err = s.node.RepairKeyFiles(ctx, log, cmp.Or(request.PrefixEndOffset, math.MaxUint64), s.listPeerReplicas(log, sources)...)
 		if err != nil && (!request.AcceptDamage || errors.Is(err, node.ErrReplicaStarting)) {
 			return nil, err
 		}
@@ -67,6 +69,12 @@ func (s *session) reportRecords(
 	// The system trims its own logs without a retention.
 	if entry := s.Catalog().Log(log); entry != nil && log != ids.CatalogLog && !catalog.IsInternalLog(entry.Name) {
 		response.UnverifiedFirstOffset = s.node.FindUnverifiedStart(ctx, log, offsets, entry.Settings)
+		if missing := offsets.Missing; missing.EndOffset > 0 {
+			response.MissingHistory = &clusterv1.MissingHistory{
+				PrefixEndOffset: missing.PrefixEndOffset, PrefixRecordCount: offsets.CountUsablePrefix(entry.Settings, time.Now()),
+				SuffixRecordCount: missing.SuffixRecordCount,
+			}
+		}
 	}
 	// A replica's state has trusted hashes, and the catalog needs no records.
 	if err == nil && offsets.Replica == 0 && log != ids.CatalogLog && !request.Repair {

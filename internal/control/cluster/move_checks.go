@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ func (s *session) verifyLastReplicas(ctx context.Context) error {
 			log := key.(*catalog.Log)
 			err := s.node.RepairRecords(ctx, log.ID)
 			if err == nil {
-				err = s.node.RepairKeyFiles(ctx, log.ID)
+				err = s.node.RepairKeyFiles(ctx, log.ID, math.MaxUint64)
 			}
 			if err != nil && ctx.Err() == nil {
 				s.logger.Error("a log keeps its other replicas, because the one that is to remain cannot be verified or repaired",

@@ -54,15 +54,16 @@ func (c *Coordinator) FindStoredOffsets(
 
 // RepairSurvivor verifies the records of log on the node id, and repairs them from the other nodes of sources. Damage
 // that remains is an error unless acceptsDamage is set, and then the result has its DamagedOffset and LacksKeys.
+// prefixEndOffset is that of clusterv1.FindStoredOffsetRequest.
 func (c *Coordinator) RepairSurvivor(
-	ctx context.Context, log ids.LogID, id ids.NodeID, sources []ids.NodeID, acceptsDamage bool,
+	ctx context.Context, log ids.LogID, id ids.NodeID, sources []ids.NodeID, acceptsDamage bool, prefixEndOffset uint64,
 ) (*clusterv1.FindStoredOffsetResponse, error) {
 	client, err := c.Dial(id)
 	if err != nil {
 		return nil, err
 	}
 	request := &clusterv1.FindStoredOffsetRequest{
-		Recipient: client.Recipient, LogId: uint64(log), Repair: true, AcceptDamage: acceptsDamage,
+		Recipient: client.Recipient, LogId: uint64(log), Repair: true, AcceptDamage: acceptsDamage, PrefixEndOffset: prefixEndOffset,
 	}
 	for _, source := range sources {
 		request.SourceNodeIds = append(request.SourceNodeIds, uint32(source))

@@ -118,7 +118,6 @@ func (s *logState) salvageKeyFiles(earlier *logState) {
 		return
 	}
 	s.keyFiles.nonce = earlier.keyFiles.nonce
-	s.keyCutoff.firstOffset = min(s.KeyFloor(), s.end.offset)
 	s.raiseKeyFileEnd(max(earlier.keyFiles.recentFloor, s.firstOffset))
 	s.raiseRecentKeyFloor()
 }

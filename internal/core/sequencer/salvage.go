@@ -21,6 +21,7 @@ type StoredRecords struct {
 	// Gaps are those between the offsets of the frames.
 	Gaps Gaps
 	// Earlier is nil, or the state after some of the records. The result takes over its cursors and what it knows of keys.
+	// After a rollback it also covers lost records, and the result limits its offsets to NextOffset.
 	Earlier *AppliedState
 
 	// lastLegacyKey is the newest key from before the upgrade entry, and followingKey the one after it.
@@ -74,7 +75,10 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 	if records.Earlier != nil {
 		earlier = &records.Earlier.logState
 	}
-	state.cursors, state.cursorTextBytes = earlier.cursors, earlier.cursorTextBytes
+	for name, cursor := range earlier.cursors {
+		cursor.offset = min(cursor.offset, records.NextOffset)
+		state.setCursor(name, cursor)
+	}
 	// The cursors' revisions need state version 3.
 	producers.isVersion3 = earlier.producers.recordProducers.isVersion3
 	if records.IsUpgraded || earlier.isUpgraded {
@@ -93,13 +97,14 @@ func (s *logState) salvageUpgradedFields(records *StoredRecords, earlier *logSta
 	s.producers.recordProducers.future = futureProducers{isEnabled: true, salvagedID: s.producers.recordProducers.evictedID}
 	s.logTime = max(records.LogTime, earlier.logTime)
 	s.settings = Settings{KeyWindow: keyWindow}.ApplyDefaults()
-	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: records.Gaps.Merge(earlier.history.gaps)}
+	gaps := slices.DeleteFunc(records.Gaps.Merge(earlier.history.gaps), func(gap Gap) bool { return gap.End > records.NextOffset })
+	s.history = historyState{nonce: records.HistoryNonce, minOffset: earlier.history.minOffset, gaps: gaps}
 	s.firstOffset = s.history.gaps.Skip(s.firstOffset)
 	if records.IsSegmentOpen {
 		s.segment = segmentState{firstOffset: records.NextOffset, sizeBytes: frameHeaderBytes, timestamp: records.Timestamp}
 	}
-	s.marks = slices.DeleteFunc(slices.Clone(earlier.marks), func(m mark) bool { return m.offset <= s.firstOffset })
-	s.keyCutoff.firstOffset = earlier.KeyFloor()
+	s.marks = slices.DeleteFunc(slices.Clone(earlier.marks), func(m mark) bool { return m.offset <= s.firstOffset || m.offset > records.NextOffset })
+	s.keyCutoff.firstOffset = min(earlier.KeyFloor(), records.NextOffset)
 	if earlier.isUpgraded {
 		s.minKeySeconds, s.legacyKeys = earlier.computeMinKeySeconds(), earlier.legacyKeys
 		s.salvageKeyFiles(earlier)

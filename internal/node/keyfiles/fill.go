@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -17,20 +18,24 @@ import (
 // rebuiltFileKeyCount bounds the keys that a rebuild sorts at once.
 const rebuiltFileKeyCount = 1 << 16
 
-func (l *Log) findMissingRanges() []keyindex.Range {
+func (l *Log) findMissingRanges() []keyindex.Range { return l.findMissingRangesBefore(math.MaxUint64) }
+
+func (l *Log) findMissingRangesBefore(endOffset uint64) []keyindex.Range {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.listMissingRanges(l.set.Load(), l.state)
+	state := l.state
+	state.Floor, state.End = min(state.Floor, endOffset), min(state.End, endOffset)
+	return l.listMissingRanges(l.set.Load(), state)
 }
 
 // Repair verifies all files of l, and gets the damaged and missing ranges from a peer or the records, also for a replica on loan.
-// It must succeed before l becomes the only copy.
-func (l *Log) Repair(ctx context.Context) error {
+// It must succeed before l becomes the only copy. It tolerates the absence of keys from endOffset on.
+func (l *Log) Repair(ctx context.Context, endOffset uint64) error {
 	_, err := l.Verify(ctx, iosched.Snapshot)
 	if !errors.Is(err, keyindex.ErrNotCovered) && !errors.Is(err, keyindex.ErrCorrupt) {
 		return err
 	}
-	return wrapKeyLoss(l.fillMissingRanges(ctx, true))
+	return wrapKeyLoss(l.fillMissingRanges(ctx, true, endOffset))
 }
 
 func wrapKeyLoss(err error) error {
@@ -41,21 +46,21 @@ func wrapKeyLoss(err error) error {
 }
 
 // fillMissingRanges prefers a peer, whose files are merged already.
-func (l *Log) fillMissingRanges(ctx context.Context, canRebuild bool) error {
+func (l *Log) fillMissingRanges(ctx context.Context, canRebuild bool, endOffset uint64) error {
 	l.fillMutex.Lock()
 	defer l.fillMutex.Unlock()
-	if len(l.findMissingRanges()) == 0 {
+	if len(l.findMissingRangesBefore(endOffset)) == 0 {
 		return nil
 	}
 	defer l.reportChange()
 	err := l.fetchMissingRanges(ctx)
 	if canRebuild {
-		for _, missing := range l.findMissingRanges() {
+		for _, missing := range l.findMissingRangesBefore(endOffset) {
 			err = errors.Join(err, l.rebuildRange(ctx, missing, false))
 		}
 		err = errors.Join(err, l.downloadMissingRanges(ctx))
 	}
-	if missing := l.findMissingRanges(); len(missing) > 0 {
+	if missing := l.findMissingRangesBefore(endOffset); len(missing) > 0 {
 		return errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), err)
 	}
 	// The files of a former replica are no longer of use.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,7 +143,7 @@ func (l *Log) reportChange() {
 	if !l.state.IsDeferred && len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {
 		l.requestJob(&l.fillJob, "fetch", l.manager.fillSlots, func(ctx context.Context, failureCount int) error {
 			// A first failure may be that of a replay, whose floor is about to rise.
-			return l.fillMissingRanges(ctx, failureCount > 0)
+			return l.fillMissingRanges(ctx, failureCount > 0, math.MaxUint64)
 		})
 	}
 }

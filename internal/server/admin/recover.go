@@ -101,7 +101,7 @@ func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *
 // operator accepts, so that the other replicas archive their copies of those records.
 func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID, acceptsDamage bool) error {
 	log := plan.view.log.ID
-	damage, err := s.cluster.Recovery.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage)
+	damage, err := s.cluster.Recovery.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, acceptsDamage, plan.prefixEndOffset)
 	if log == ids.CatalogLog {
 		return nil // The catalog needs no records.
 	}

@@ -25,8 +25,10 @@ type recoveryPlan struct {
 	view *logView
 	// offsets has the answers of the nodes among which the survivor was chosen.
 	offsets storedOffsetsByNode
-	// endOffset is the survivor's findEndOffset.
+	// endOffset is the survivor's findEndOffset, or prefixEndOffset.
 	endOffset uint64
+	// prefixEndOffset is 0 unless the log continues before the survivor's first missing range, which begins there.
+	prefixEndOffset uint64
 	// damagedOffset is nil unless verifySurvivor has found damage that remains.
 	damagedOffset *uint64
 	// lacksKeys means that verifySurvivor has found no copy of some idempotency keys.
@@ -96,9 +98,38 @@ func (s *Service) planRecovery(
 	if err := s.completeHistory(ctx, plan); err != nil {
 		return nil, err
 	}
+	plan.preferPrefix(candidates)
 	plan.preferWholeHistory(candidates)
+	if plan.prefixEndOffset > 0 {
+		return plan, nil
+	}
 	survivor = plan.Survivor.Node()
 	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
+}
+
+// preferPrefix replaces a survivor that still has a missing range by the longest prefix, the records that one of nodes has before
+// its first such range. Their later records then go to archives, so there must be none, or fewer on a node that the operator has chosen.
+func (p *recoveryPlan) preferPrefix(nodes []ids.NodeID) {
+	if p.offsets[p.Survivor.Node()].GetMissingHistory() == nil || p.view.isDiverged() {
+		return
+	}
+	var best ids.NodeID
+	var endOffset uint64
+	for _, id := range nodes {
+		missing := p.offsets[id].GetMissingHistory()
+		lacksFirstRecords := missing == nil && p.offsets[id].GetUnverifiedFirstOffset() > 0
+		suffixCount := missing.GetSuffixRecordCount()
+		if lacksFirstRecords || (suffixCount > 0 && (!p.isChosen || suffixCount >= missing.PrefixRecordCount)) {
+			return
+		}
+		if missing.GetPrefixRecordCount() > 0 && missing.PrefixEndOffset > endOffset {
+			best, endOffset = id, missing.PrefixEndOffset
+		}
+	}
+	if best != 0 {
+		p.chooseLongestHistory([]ids.NodeID{best}, storedOffsetsByNode{best: p.offsets[best]})
+		p.Offset, p.endOffset, p.prefixEndOffset = min(p.Offset, endOffset), endOffset, endOffset
+	}
 }
 
 // preferWholeHistory replaces a survivor that still lacks its first records by the best of the nodes that lack none, if that
@@ -112,7 +143,7 @@ func (p *recoveryPlan) preferWholeHistory(nodes []ids.NodeID) {
 	maps.DeleteFunc(whole, func(id ids.NodeID, _ *clusterv1.FindStoredOffsetResponse) bool { return isIncomplete(id) })
 	other := *p
 	other.chooseLongestHistory(slices.DeleteFunc(slices.Clone(nodes), isIncomplete), whole)
-	other.endOffset = findEndOffset(whole[other.Survivor.Node()])
+	other.endOffset, other.prefixEndOffset = findEndOffset(whole[other.Survivor.Node()]), 0
 	if other.Survivor != 0 && other.endOffset >= p.endOffset {
 		*p = other
 	}
@@ -125,12 +156,13 @@ func (s *Service) completeHistory(ctx context.Context, plan *recoveryPlan) error
 	if stored.GetUnverifiedFirstOffset() == 0 || stored.GetReplicaNextOffset() == 0 {
 		return nil
 	}
-	if _, err := s.cluster.Recovery.RepairSurvivor(ctx, log, survivor, plan.reachableNodes, true); err != nil {
+	if _, err := s.cluster.Recovery.RepairSurvivor(ctx, log, survivor, plan.reachableNodes, true, 0); err != nil {
 		return err
 	}
 	offsets, err := s.cluster.Recovery.FindStoredOffsets(ctx, log, []ids.NodeID{survivor}, forcedrecovery.DryRun{}, recoveryTimeout)
 	if err == nil {
 		stored.UnverifiedFirstOffset = offsets[survivor].GetUnverifiedFirstOffset()
+		stored.MissingHistory = offsets[survivor].GetMissingHistory()
 	}
 	return err
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// SalvageState returns the state at index that continues after the frames of source. replayed is the replica's own state.
+// SalvageState returns the state at index that continues after extent of source. replayed is the replica's own state, which
+// may end before or after extent.
 // The keys before FirstKeyOffset are unreadable if that exceeds the start of the store.
-func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow time.Duration) (*State, error) {
-	extent := source.Extent()
-	end, err := source.DescribeEnd()
+func SalvageState(source *store.Store, extent store.Extent, replayed *State, index uint64, keyWindow time.Duration) (*State, error) {
+	end, err := source.DescribeEnd(extent)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,11 @@ func SalvageState(source *store.Store, replayed *State, index uint64, keyWindow 
 		},
 	}
 	if replayed.Generation == source.Name().Generation && extent.Start.Byte <= replayed.Extent.Start.Byte {
-		state.Sequencer.KeepUploadedPrefix(replayed.Sequencer.DescribeUploadedPrefix(), replayed.GetFirstOffset(), extent.Start.Byte)
+		prefix := replayed.Sequencer.DescribeUploadedPrefix()
+		if prefix.History.EndByte > extent.End.Byte {
+			prefix.History.EndByte, prefix.History.EndOffset = extent.Start.Byte, extent.Start.Offset
+		}
+		state.Sequencer.KeepUploadedPrefix(prefix, replayed.GetFirstOffset(), extent.Start.Byte)
 	}
 	if scanErr != nil && records.LastKey == (sequencer.Key{}) {
 		state.FirstKeyOffset = extent.End.Offset

@@ -8,25 +8,51 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// copyChunkBytes bounds one read of Prefix.CopyTo.
+// copyChunkBytes bounds one read of Excerpt.CopyTo.
 const copyChunkBytes = 1 << 20
 
-// FindMissingEnd returns the offset after the last missing range of log id, or 0. The log need not be open. It blocks on disk.
-func (e *Engine) FindMissingEnd(id ids.LogID) (endOffset uint64, err error) {
-	addRanges := func(v *view) error {
-		for _, missing := range v.listMissingRanges() {
-			endOffset = max(endOffset, missing.End.Offset)
+// MissingHistory describes the missing ranges of a log. It is zero without any.
+type MissingHistory struct {
+	// PrefixEndOffset is where the first range begins, and EndOffset where the last one ends.
+	PrefixEndOffset, EndOffset uint64
+	// PrefixRecordCount counts the retained records before PrefixEndOffset, and is 0 unless some of them are in the store.
+	// SuffixRecordCount counts the local records after that offset.
+	PrefixRecordCount, SuffixRecordCount uint64
+}
+
+// DescribeMissingHistory describes log id, whose stores and entries together end at endOffset. The log need not be open. It
+// blocks on disk.
+func (e *Engine) DescribeMissingHistory(id ids.LogID, endOffset uint64) (history MissingHistory, err error) {
+	describeView := func(v *view) error {
+		missing := v.listMissingRanges()
+		if len(missing) == 0 || missing[len(missing)-1].End.Offset <= history.EndOffset {
+			return nil
 		}
-		return nil
+		gaps, err := apply.FindStoredGaps(v.store)
+		local := v.store.ListLocalExtents(v.extent)
+		history = MissingHistory{PrefixEndOffset: local[0].End.Offset, EndOffset: missing[len(missing)-1].End.Offset}
+		if prefix := local[0]; prefix.End.Offset > prefix.Start.Offset {
+			firstOffset := v.firstOffset
+			if v.index == 0 {
+				firstOffset = max(firstOffset, prefix.Start.Offset) // Only an open log knows of evicted records.
+			}
+			history.PrefixRecordCount = gaps.CountRecords(firstOffset, prefix.End.Offset)
+		}
+		history.SuffixRecordCount = gaps.CountRecords(v.extent.End.Offset, endOffset)
+		for _, stored := range local[1:] {
+			history.SuffixRecordCount += gaps.CountRecords(stored.Start.Offset, stored.End.Offset)
+		}
+		return err
 	}
-	err = e.readView(id, addRanges)
+	err = e.readView(id, describeView)
 	if errors.Is(err, ErrUnknownLog) {
-		err = e.inspectStores(id, addRanges)
+		err = e.inspectStores(id, describeView)
 	}
-	return endOffset, err
+	return history, err
 }
 
 // ListExtractedMissingRanges returns the missing ranges in the extents that ExtractRecords has returned, by generation.
@@ -40,49 +66,56 @@ func (e *Engine) ListExtractedMissingRanges(id ids.LogID, extents map[uint64]sto
 	return ranges
 }
 
-// Prefix has the stored frames of a log before its last missing range. It implements archive.RunSource.
-type Prefix struct {
+// Excerpt has the frames that a forced recovery removes from one side of a missing range. It implements archive.RunSource.
+type Excerpt struct {
 	source  *store.Store
 	extents map[uint64]store.Extent
+	// unapplied has the frames of store.ReplayedGeneration.
+	unapplied store.Chunk
 }
 
-// FindPrefix returns the retained records that DropMissingHistory would remove from the open log id, without the damage that a
-// scrub has found.
-func (e *Engine) FindPrefix(id ids.LogID) (prefix Prefix, err error) {
-	err = e.readView(id, func(v *view) error {
-		prefix = Prefix{source: v.store, extents: map[uint64]store.Extent{}}
-		local := v.store.ListLocalExtents(v.extent)
-		for _, stored := range local[:len(local)-1] {
-			for _, intact := range stored.Subtract(v.store.ListDamage(stored, 0)) {
-				if intact.End.Offset > max(intact.Start.Offset, v.firstOffset) {
-					prefix.extents[store.FirstVerifiedRunGeneration+uint64(len(prefix.extents))] = intact
-				}
+// newExcerpt returns the retained records of v in extents, without the damage that a scrub has found.
+func newExcerpt(v *view, extents []store.Extent) Excerpt {
+	excerpt := Excerpt{source: v.store, extents: map[uint64]store.Extent{}}
+	for _, stored := range extents {
+		for _, intact := range stored.Subtract(v.store.ListDamage(stored, 0)) {
+			if intact.End.Offset > max(intact.Start.Offset, v.firstOffset) {
+				excerpt.extents[store.FirstVerifiedRunGeneration+uint64(len(excerpt.extents))] = intact
 			}
 		}
+	}
+	return excerpt
+}
+
+// FindPrefix returns the records that DropMissingHistory would remove from the open log id.
+func (e *Engine) FindPrefix(id ids.LogID) (prefix Excerpt, err error) {
+	err = e.readView(id, func(v *view) error {
+		local := v.store.ListLocalExtents(v.extent)
+		prefix = newExcerpt(v, local[:len(local)-1])
 		return nil
 	})
 	return prefix, err
 }
 
 // Extents returns the extents of the stores that CopyTo writes, by generation.
-func (p Prefix) Extents() map[uint64]store.Extent { return p.extents }
+func (x Excerpt) Extents() map[uint64]store.Extent { return x.extents }
 
 // CopyTo durably writes the frames to new stores in destination.
-func (p Prefix) CopyTo(destination *store.Directory) error {
-	for generation, extent := range p.extents {
-		if err := p.copyExtent(destination, generation, extent); err != nil {
+func (x Excerpt) CopyTo(destination *store.Directory) error {
+	buffer := make([]byte, copyChunkBytes)
+	for generation, extent := range x.extents {
+		name := store.Name{Log: x.source.Name().Log, Generation: generation}
+		err := destination.CopyExtent(name, extent, func(from store.Position) (store.Chunk, error) {
+			if generation == store.ReplayedGeneration {
+				return x.unapplied, nil
+			}
+			return x.source.Export(from, extent.End, buffer)
+		})
+		if err != nil {
 			return fmt.Errorf("copy offsets %d to %d: %w", extent.Start.Offset, extent.End.Offset-1, err)
 		}
 	}
 	return nil
-}
-
-func (p Prefix) copyExtent(destination *store.Directory, generation uint64, extent store.Extent) error {
-	name := store.Name{Log: p.source.Name().Log, Generation: generation}
-	buffer := make([]byte, copyChunkBytes)
-	return destination.CopyExtent(name, extent, func(from store.Position) (store.Chunk, error) {
-		return p.source.Export(from, extent.End, buffer)
-	})
 }
 
 // DropMissingHistory durably makes the open log id begin after its last missing range, as if retention had removed the earlier

@@ -25,7 +25,7 @@ func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow t
 				return err
 			}
 		}
-		state, err := apply.SalvageState(source, &replayed, index, keyWindow)
+		state, err := apply.SalvageState(source, source.Extent(), &replayed, index, keyWindow)
 		if err != nil {
 			return err
 		}

@@ -19,10 +19,9 @@ type StreamEnd struct {
 	LastSeal *Seal
 }
 
-// DescribeEnd reads the segments from the last one back to the first that has both an intact seal and records, or to a
-// missing range.
-func (s *Store) DescribeEnd() (StreamEnd, error) {
-	extent := s.Extent()
+// DescribeEnd reads the segments of extent from the last one back to the first that has both an intact seal and records, or
+// to a missing range.
+func (s *Store) DescribeEnd(extent Extent) (StreamEnd, error) {
 	description := StreamEnd{RecordsHash: extent.End.Hash}
 	var hasRecords bool
 	end := extent.End

@@ -65,11 +65,15 @@ func runFixtureWithSettings(t *testing.T, options virtual.Options, settings *wei
 
 // sweepPowerLosses calls test with every stride-th write number from 1, until it reports that no power loss occurred.
 func sweepPowerLosses(t *testing.T, nodeCount int, test func(t *testing.T, f fixture, writeNumber int) bool) {
+	sweepPowerLossesWith(t, func(seed uint64) virtual.Options { return virtual.Options{NodeCount: nodeCount, Seed: seed} }, test)
+}
+
+func sweepPowerLossesWith(t *testing.T, newOptions func(seed uint64) virtual.Options, test func(t *testing.T, f fixture, writeNumber int) bool) {
 	hasLostPower := true
 	for number := 1; hasLostPower; number += *stride {
 		hasLostPower = false
 		t.Run(fmt.Sprint("write ", number), func(t *testing.T) {
-			runFixture(t, virtual.Options{NodeCount: nodeCount, Seed: uint64(number)}, func(t *testing.T, f fixture) {
+			runFixture(t, newOptions(uint64(number)), func(t *testing.T, f fixture) {
 				hasLostPower = test(t, f, number)
 				require.True(t, hasLostPower || number > 1)
 			})

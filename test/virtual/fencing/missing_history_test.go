@@ -3,6 +3,7 @@ package fencing
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -31,22 +31,30 @@ func (f fixture) createTail(hasOldReplica bool) (replicas []*virtual.Node, value
 	return replicas, append(values, "last")
 }
 
-// createEmptyTail is createTail without "last".
-func (f fixture) createEmptyTail(hasOldReplica bool) (replicas []*virtual.Node, values []string) {
+func formatSkippedKey(index int) string { return fmt.Sprint("skipped-", index) }
+
+// createEmptyTail is createTail without "last". prefixValues, if there are any, replace "first".
+func (f fixture) createEmptyTail(hasOldReplica bool, prefixValues ...string) (replicas []*virtual.Node, values []string) {
+	values = slices.Clone(prefixValues)
+	if len(values) == 0 {
+		values = []string{"first"}
+	}
 	f.CreateLogs(5, tailLog)
 	leader := f.FindLeader(tailLog)
 	replicas = append(f.ListOthers(leader), leader)
-	f.appendValues(leader, tailLog, "first")
+	f.appendValues(leader, tailLog, values...)
 	f.VerifyReplicas()
 	time.Sleep(checkpointTime)
 	replicas[0].Stop()
 	if hasOldReplica {
 		replicas[1].Stop()
 	}
-	values = []string{"first"}
-	for range skippedCount {
+	for index := range skippedCount {
 		values = append(values, strings.Repeat("x", skippedBytes))
 		request := &weirv1.AppendRequest{Log: tailLog, Records: []*weirv1.Record{{Value: []byte(values[len(values)-1])}}}
+		if len(prefixValues) > 0 {
+			request.IdempotencyKey = formatSkippedKey(index)
+		}
 		_, err := leader.Logs.Append(f.newContext(callTimeout), request)
 		require.NoError(f.t, err)
 	}
@@ -120,7 +128,7 @@ func TestRecoveryFromAnEmptyTailKeepsTheOlderRecords(t *testing.T) {
 		require.EqualValues(t, 1, cursor.Cursor.Offset)
 		page, err := survivor.Logs.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: tailLog})
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "older-records", func(t require.TestingT) { require.NotEmpty(t, page.Records) })
+		require.Equal(t, []string{"first"}, listValues(page.Records))
 	})
 }
 

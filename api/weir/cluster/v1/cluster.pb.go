@@ -2743,8 +2743,10 @@ type FindStoredOffsetRequest struct {
 	IsChosen bool `protobuf:"varint,8,opt,name=is_chosen,json=isChosen,proto3" json:"is_chosen,omitempty"`
 	// The operator has confirmed a recovery of the catalog, so a restored node stops waiting for its majority.
 	AcceptRestore bool `protobuf:"varint,9,opt,name=accept_restore,json=acceptRestore,proto3" json:"accept_restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With repair: if it is not 0, the recovery keeps no record from this offset on, and so needs none of their keys.
+	PrefixEndOffset uint64 `protobuf:"varint,10,opt,name=prefix_end_offset,json=prefixEndOffset,proto3" json:"prefix_end_offset,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetRequest) Reset() {
@@ -2840,6 +2842,13 @@ func (x *FindStoredOffsetRequest) GetAcceptRestore() bool {
 	return false
 }
 
+func (x *FindStoredOffsetRequest) GetPrefixEndOffset() uint64 {
+	if x != nil {
+		return x.PrefixEndOffset
+	}
+	return 0
+}
+
 type FindStoredOffsetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset after the last stored record.
@@ -2861,9 +2870,11 @@ type FindStoredOffsetResponse struct {
 	// The intact records that no hash links to the log, if the node has no replica's state. They may overlap.
 	UnverifiedRuns []*UnverifiedRun `protobuf:"bytes,9,rep,name=unverified_runs,json=unverifiedRuns,proto3" json:"unverified_runs,omitempty"`
 	// With accept_damage: some idempotency keys have no reachable copy.
-	LacksKeys     bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksKeys bool `protobuf:"varint,10,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	// Set if the node's store has a missing range.
+	MissingHistory *MissingHistory `protobuf:"bytes,11,opt,name=missing_history,json=missingHistory,proto3" json:"missing_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
@@ -2966,6 +2977,77 @@ func (x *FindStoredOffsetResponse) GetLacksKeys() bool {
 	return false
 }
 
+func (x *FindStoredOffsetResponse) GetMissingHistory() *MissingHistory {
+	if x != nil {
+		return x.MissingHistory
+	}
+	return nil
+}
+
+// MissingHistory divides the records of a node at its first missing range.
+type MissingHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offset at which that range begins.
+	PrefixEndOffset uint64 `protobuf:"varint,1,opt,name=prefix_end_offset,json=prefixEndOffset,proto3" json:"prefix_end_offset,omitempty"`
+	// The number of retained records before it, or 0 if a recovery cannot continue from them.
+	PrefixRecordCount uint64 `protobuf:"varint,2,opt,name=prefix_record_count,json=prefixRecordCount,proto3" json:"prefix_record_count,omitempty"`
+	// The number of the node's records after it, committed or not.
+	SuffixRecordCount uint64 `protobuf:"varint,3,opt,name=suffix_record_count,json=suffixRecordCount,proto3" json:"suffix_record_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MissingHistory) Reset() {
+	*x = MissingHistory{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingHistory) ProtoMessage() {}
+
+func (x *MissingHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingHistory.ProtoReflect.Descriptor instead.
+func (*MissingHistory) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *MissingHistory) GetPrefixEndOffset() uint64 {
+	if x != nil {
+		return x.PrefixEndOffset
+	}
+	return 0
+}
+
+func (x *MissingHistory) GetPrefixRecordCount() uint64 {
+	if x != nil {
+		return x.PrefixRecordCount
+	}
+	return 0
+}
+
+func (x *MissingHistory) GetSuffixRecordCount() uint64 {
+	if x != nil {
+		return x.SuffixRecordCount
+	}
+	return 0
+}
+
 // UnverifiedRun has the records from first_offset up to, and not including, next_offset.
 type UnverifiedRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2977,7 +3059,7 @@ type UnverifiedRun struct {
 
 func (x *UnverifiedRun) Reset() {
 	*x = UnverifiedRun{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3071,7 @@ func (x *UnverifiedRun) String() string {
 func (*UnverifiedRun) ProtoMessage() {}
 
 func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3084,7 @@ func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedRun.ProtoReflect.Descriptor instead.
 func (*UnverifiedRun) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UnverifiedRun) GetFirstOffset() uint64 {
@@ -3032,7 +3114,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3126,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3139,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -3091,7 +3173,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3185,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3198,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -3145,7 +3227,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3239,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3252,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -3420,7 +3502,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x18\n" +
-	"\x16ForceSoleVoterResponse\"\xdd\x02\n" +
+	"\x16ForceSoleVoterResponse\"\x89\x03\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x16\n" +
@@ -3430,7 +3512,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\x1b\n" +
 	"\tis_chosen\x18\b \x01(\bR\bisChosen\x12%\n" +
-	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\x82\x04\n" +
+	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\x12*\n" +
+	"\x11prefix_end_offset\x18\n" +
+	" \x01(\x04R\x0fprefixEndOffset\"\xcc\x04\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
@@ -3444,8 +3528,13 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0funverified_runs\x18\t \x03(\v2\x1e.weir.cluster.v1.UnverifiedRunR\x0eunverifiedRuns\x12\x1d\n" +
 	"\n" +
 	"lacks_keys\x18\n" +
-	" \x01(\bR\tlacksKeysB\x11\n" +
-	"\x0f_damaged_offset\"S\n" +
+	" \x01(\bR\tlacksKeys\x12H\n" +
+	"\x0fmissing_history\x18\v \x01(\v2\x1f.weir.cluster.v1.MissingHistoryR\x0emissingHistoryB\x11\n" +
+	"\x0f_damaged_offset\"\x9c\x01\n" +
+	"\x0eMissingHistory\x12*\n" +
+	"\x11prefix_end_offset\x18\x01 \x01(\x04R\x0fprefixEndOffset\x12.\n" +
+	"\x13prefix_record_count\x18\x02 \x01(\x04R\x11prefixRecordCount\x12.\n" +
+	"\x13suffix_record_count\x18\x03 \x01(\x04R\x11suffixRecordCount\"S\n" +
 	"\rUnverifiedRun\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
@@ -3494,7 +3583,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -3539,14 +3628,15 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*ForceSoleVoterResponse)(nil),    // 40: weir.cluster.v1.ForceSoleVoterResponse
 	(*FindStoredOffsetRequest)(nil),   // 41: weir.cluster.v1.FindStoredOffsetRequest
 	(*FindStoredOffsetResponse)(nil),  // 42: weir.cluster.v1.FindStoredOffsetResponse
-	(*UnverifiedRun)(nil),             // 43: weir.cluster.v1.UnverifiedRun
-	(*StoppedReplica)(nil),            // 44: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 45: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 46: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 47: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 48: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 49: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 50: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*MissingHistory)(nil),            // 43: weir.cluster.v1.MissingHistory
+	(*UnverifiedRun)(nil),             // 44: weir.cluster.v1.UnverifiedRun
+	(*StoppedReplica)(nil),            // 45: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 46: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 47: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 48: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 49: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 50: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 51: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 0: weir.cluster.v1.JoinResponse.position:type_name -> weir.cluster.v1.CatalogPosition
@@ -3565,65 +3655,66 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 13: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 14: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	27, // 15: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	47, // 16: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	48, // 17: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	48, // 16: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	49, // 17: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 18: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	32, // 19: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
 	25, // 20: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
 	28, // 21: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
 	1,  // 22: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	49, // 23: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	50, // 24: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	50, // 23: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	51, // 24: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 	1,  // 25: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	36, // 26: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
 	36, // 27: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
 	1,  // 28: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 29: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 30: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	44, // 31: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	43, // 32: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
-	1,  // 33: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	29, // 34: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	26, // 35: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 36: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 37: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	7,  // 38: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	10, // 39: weir.cluster.v1.ClusterService.FetchCatalogPage:input_type -> weir.cluster.v1.FetchCatalogPageRequest
-	12, // 40: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	15, // 41: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	18, // 42: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	21, // 43: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	23, // 44: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	25, // 45: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	28, // 46: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	45, // 47: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	30, // 48: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	34, // 49: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	37, // 50: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
-	39, // 51: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	41, // 52: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 53: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 54: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	8,  // 55: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	11, // 56: weir.cluster.v1.ClusterService.FetchCatalogPage:output_type -> weir.cluster.v1.FetchCatalogPageResponse
-	13, // 57: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	17, // 58: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	19, // 59: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	22, // 60: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	24, // 61: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	26, // 62: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	33, // 63: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	46, // 64: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	31, // 65: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	35, // 66: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	38, // 67: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
-	40, // 68: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	42, // 69: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	53, // [53:70] is the sub-list for method output_type
-	36, // [36:53] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	45, // 31: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	44, // 32: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
+	43, // 33: weir.cluster.v1.FindStoredOffsetResponse.missing_history:type_name -> weir.cluster.v1.MissingHistory
+	1,  // 34: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	29, // 35: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	26, // 36: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 37: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 38: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	7,  // 39: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	10, // 40: weir.cluster.v1.ClusterService.FetchCatalogPage:input_type -> weir.cluster.v1.FetchCatalogPageRequest
+	12, // 41: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	15, // 42: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	18, // 43: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	21, // 44: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	23, // 45: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	25, // 46: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	28, // 47: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	46, // 48: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	30, // 49: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	34, // 50: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	37, // 51: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	39, // 52: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	41, // 53: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 54: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 55: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	8,  // 56: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	11, // 57: weir.cluster.v1.ClusterService.FetchCatalogPage:output_type -> weir.cluster.v1.FetchCatalogPageResponse
+	13, // 58: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	17, // 59: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	19, // 60: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	22, // 61: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	24, // 62: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	26, // 63: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	33, // 64: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	47, // 65: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	31, // 66: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	35, // 67: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	38, // 68: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	40, // 69: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	42, // 70: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	54, // [54:71] is the sub-list for method output_type
+	37, // [37:54] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -3639,7 +3730,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
