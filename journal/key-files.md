@@ -301,7 +301,17 @@ reports every time before the leader's start as the same, so such an append has 
 ## Forced recoveries
 
 A recovery verified the key files only of a running replica. A survivor without a WAL, or one that could not start, now gets them from the reachable replicas first, into the directory that its salvage adopts. The required range is that of its checkpoint, or else
-of a peer. With neither, a missing first file looks like an expired one. The response and the command report a loss that `--from` accepts.
+of a peer. The response and the command report a loss that `--from` accepts.
+
+With neither, a missing first file looked like an expired one (recovered-keys). Three kinds of evidence were weighed:
+
+| Evidence | Result |
+|---|---|
+| An empty file whose name has the required range | Chosen. One rename for each new file or floor, and no sync. It shows any lost file, and no expired one |
+| The state in the last seal | Used only if the directory is lost too. It can name files that have expired since, and lacks those that came later |
+| Report a loss whenever records are trimmed and nothing is known | Rejected: it would refuse the recovery of every log that never had a key |
+
+What remains is a node without a WAL, a peer, a key directory and a seal that names a file. Nothing on it then shows that keys existed.
 
 One run in about 660 had lost keys without a refusal. The guess was that the verification used a state that the replica had yet to publish. But that happens in its first iteration, and 1,600 further runs did not fail. A replica that had not started at all was
 skipped too. Both now make the command ask for a repetition, so no state of a replica passes unverified; which of them that run met is not known.

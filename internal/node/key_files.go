@@ -107,6 +107,8 @@ func (n *Node) describeStoredKeys(log ids.LogID, hasEmptyReplica bool) (stored k
 		}
 	} else if !hasEmptyReplica && n.findHostedID(log) != 0 && !slices.Contains(n.ListDamagedLogs(), log) {
 		return stored, ErrReplicaStarting
+	} else if state := n.engine.FindSealedState(log); state != nil {
+		stored.SealedState = replica.KeyFileState{Nonce: state.KeyFileNonce(), Floor: state.KeyFloor(), End: state.KeyFileEnd()}
 	}
 	extent, err := n.engine.FindStoredExtent(log)
 	stored.FirstOffset = extent.Start.Offset

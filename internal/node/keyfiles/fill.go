@@ -63,6 +63,7 @@ func (l *Log) fillMissingRanges(ctx context.Context, canRebuild bool, endOffset 
 	if missing := l.findMissingRangesBefore(endOffset); len(missing) > 0 {
 		return errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), err)
 	}
+	l.recordRequiredRange(l.set.Load())
 	// The files of a former replica are no longer of use.
 	return l.manager.removeStoredReplicas(l.log, l.id)
 }

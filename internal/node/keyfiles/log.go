@@ -159,6 +159,7 @@ func (l *Log) writeQueuedFiles(ctx context.Context, _ int) error {
 	if len(queue) > 0 {
 		defer l.updateFollowerFilters(set)
 	}
+	defer l.recordRequiredRange(set)
 	defer l.measureFiles()
 	defer l.reportChange()
 	for _, file := range queue {
@@ -217,10 +218,22 @@ func (l *Log) removeExpiredFiles(ctx context.Context, _ int) error {
 		return err
 	}
 	defer l.measureFiles()
+	l.recordRequiredRange(set)
 	if err := set.RemoveExpiredFiles(ctx, iosched.Apply, state.Floor); err != nil || set.GetCoveredEnd(state.Floor) < state.End {
 		return err
 	}
 	return l.manager.removeStoredReplicas(l.log, l.id)
+}
+
+// recordRequiredRange only logs a failure, after which a forced recovery may report expired keys as lost. The next change repeats it.
+func (l *Log) recordRequiredRange(set *keyindex.Set) {
+	err := set.RecordRequiredRange(func() keyindex.Range {
+		state := l.getState()
+		return keyindex.Range{Start: state.Floor, End: state.End}
+	})
+	if err != nil {
+		l.manager.config.Logger.Debug("cannot record the required range of key files", "log", l.log, "error", err)
+	}
 }
 
 // Verify reads all files of l, and replaces the damaged ones in the background. It returns their size, and an error if a file

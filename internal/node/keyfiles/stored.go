@@ -26,6 +26,8 @@ type StoredLog struct {
 	// StoppedID is 0 unless the node has a replica that cannot start. State is then that of its checkpoint.
 	StoppedID ids.ReplicaID
 	State     replica.KeyFileState
+	// SealedState is that of the store's last seal, if there is one. It may require files that have expired since.
+	SealedState replica.KeyFileState
 	// FirstOffset is where the stored records begin. The recovery rebuilds the later keys from them.
 	FirstOffset uint64
 }
@@ -38,18 +40,21 @@ type absentHost struct{}
 func (absentHost) Post(func(*replica.Replica))        {}
 func (absentHost) PostAndWake(func(*replica.Replica)) {}
 
-// RepairStoredLog is Log.Repair for the files that Log.FindSalvagedFiles will find. Without a checkpoint, only a peer can tell that the
-// first or last of them are missing. callPeers is Config.CallPeers for the log's other replicas.
+// RepairStoredLog is Log.Repair for the files that Log.FindSalvagedFiles will find. Without a checkpoint, their marker, the
+// last seal or a peer tells which are required. callPeers is Config.CallPeers for the log's other replicas.
 func (m *Manager) RepairStoredLog(ctx context.Context, stored StoredLog, callPeers func(attempt func(Fetch) error) error) error {
 	// A closed Log starts no job.
 	l := &Log{manager: m, log: stored.Log, id: m.selectStoredReplica(stored), host: absentHost{}, isClosed: true, state: stored.State}
 	defer m.addStoredReplica(l)
 	if l.state.Nonce == 0 {
-		nonce, offsets, err := keyindex.DescribeDirectory(m.config.FS, m.getPath(l.log, l.id))
+		nonce, offsets, err := keyindex.FindRequiredRange(m.config.FS, m.getPath(l.log, l.id))
 		if err != nil {
 			return err
 		}
 		l.state = replica.KeyFileState{Nonce: nonce, Floor: offsets.Start, End: offsets.End}
+		if nonce == 0 {
+			l.state = stored.SealedState
+		}
 	}
 	l.state.End = min(l.state.End, stored.FirstOffset)
 	_, _ = l.Verify(ctx, iosched.Snapshot) // A damaged file becomes a missing range.

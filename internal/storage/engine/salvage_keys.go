@@ -4,6 +4,7 @@ package engine
 
 import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -32,6 +33,24 @@ func (e *Engine) DropUnreadableKeys(
 	}
 	e.logDroppedKeys(id, &state)
 	return e.rewriteCheckpoint(id, replicaID, &state)
+}
+
+// FindSealedState returns the state in the last seal of log id, or nil if none is readable. The log need not be open. It blocks on disk.
+func (e *Engine) FindSealedState(id ids.LogID) (state *sequencer.AppliedState) {
+	var lastIndex uint64
+	readSeal := func(source *store.Store) error {
+		end, err := source.DescribeEnd(source.Extent())
+		if seal := end.LastSeal; err == nil && seal != nil && seal.Index > lastIndex {
+			if decoded, err := sequencer.DecodeAppliedState(seal.SequencerState); err == nil {
+				state, lastIndex = decoded, seal.Index
+			}
+		}
+		return nil
+	}
+	if err := e.receive(id, func(log *appliedLog) error { return readSeal(log.getImportStore()) }); err != nil {
+		_ = e.inspectStores(id, func(v *view) error { return readSeal(v.store) })
+	}
+	return state
 }
 
 func (e *Engine) logDroppedKeys(id ids.LogID, state *apply.State) {

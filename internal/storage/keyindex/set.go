@@ -72,6 +72,10 @@ type Set struct {
 	areNamesDurable atomic.Bool
 
 	compactionMutex iolock.Mutex
+
+	// markerMutex guards markerName, which is empty until the directory has a marker. See range_marker.go.
+	markerMutex iolock.Mutex
+	markerName  string
 }
 
 // Open lists options.Path, and reads and changes no file.
@@ -84,6 +88,7 @@ func Open(options Options) (*Set, error) {
 		return nil, err
 	}
 	s := &Set{options: options}
+	s.markerName, _, _ = findMarker(names)
 	var files []*file
 	for _, name := range names {
 		finalName, isTemporary := strings.CutSuffix(name, temporarySuffix)
