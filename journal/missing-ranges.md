@@ -61,7 +61,7 @@ The survivor archives its later frames and unapplied entries, installs a salvage
 later segments are unconnected, so the repeated command archives them once more and removes them.
 
 The salvage starts from the tail's state, which has the newest cursors, and limits its cursors, gaps, marks, key floor and uploads to the new end. The verification of the key files stops there too.
-A survivor that has evicted all records before its range still keeps the tail, because no local frame describes the end of the older side.
+Evicted records count for the older side. The first version required a local one, and so missed every node that evicts up to its range. Without a last frame, the total size is only an upper bound.
 
 ## Results
 

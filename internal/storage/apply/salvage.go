@@ -25,6 +25,9 @@ func SalvageState(source *store.Store, extent store.Extent, replayed *State, ind
 		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
 		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
 		records.FirstBytes = end.FirstTotalBytes
+	} else if replayed.Extent.End.Byte > extent.End.Byte {
+		// The stream's size includes all frame headers, for which a retention by size would remove records.
+		records.TotalBytes = min(records.TotalBytes, replayed.Sequencer.TotalBytes())
 	}
 	records.Gaps, err = FindStoredGaps(source)
 	if err != nil {

@@ -19,7 +19,7 @@ const copyChunkBytes = 1 << 20
 type MissingHistory struct {
 	// PrefixEndOffset is where the first range begins, and EndOffset where the last one ends.
 	PrefixEndOffset, EndOffset uint64
-	// PrefixRecordCount counts the retained records before PrefixEndOffset, and is 0 unless some of them are in the store.
+	// PrefixRecordCount counts the retained records before PrefixEndOffset, evicted or not.
 	// SuffixRecordCount counts the local records after that offset.
 	PrefixRecordCount, SuffixRecordCount uint64
 }
@@ -35,13 +35,11 @@ func (e *Engine) DescribeMissingHistory(id ids.LogID, endOffset uint64) (history
 		gaps, err := apply.FindStoredGaps(v.store)
 		local := v.store.ListLocalExtents(v.extent)
 		history = MissingHistory{PrefixEndOffset: local[0].End.Offset, EndOffset: missing[len(missing)-1].End.Offset}
-		if prefix := local[0]; prefix.End.Offset > prefix.Start.Offset {
-			firstOffset := v.firstOffset
-			if v.index == 0 {
-				firstOffset = max(firstOffset, prefix.Start.Offset) // Only an open log knows of evicted records.
-			}
-			history.PrefixRecordCount = gaps.CountRecords(firstOffset, prefix.End.Offset)
+		firstOffset := v.firstOffset
+		if v.index == 0 {
+			firstOffset = max(firstOffset, v.extent.Start.Offset) // Only an open log knows of evicted records.
 		}
+		history.PrefixRecordCount = gaps.CountRecords(firstOffset, history.PrefixEndOffset)
 		history.SuffixRecordCount = gaps.CountRecords(v.extent.End.Offset, endOffset)
 		for _, stored := range local[1:] {
 			history.SuffixRecordCount += gaps.CountRecords(stored.Start.Offset, stored.End.Offset)

@@ -34,9 +34,9 @@ func (e *Engine) PlanRollback(id ids.LogID, index uint64, keyWindow time.Duratio
 		return rollback, err
 	}
 	err = e.readView(id, func(v *view) error {
-		local := v.store.ListLocalExtents(store.Extent{Start: v.extent.Start, End: unapplied.Start})
-		if len(local) == 1 || local[0].Start.Offset == local[0].End.Offset {
-			return fmt.Errorf("log %d has no stored records before a missing range", id)
+		local := v.store.ListLocalExtents(store.Extent{Start: replayed.Extent.Start, End: unapplied.Start})
+		if len(local) == 1 {
+			return fmt.Errorf("log %d has no missing range", id)
 		}
 		state, err := apply.SalvageState(v.store, local[0], &replayed, index, keyWindow)
 		if err != nil {

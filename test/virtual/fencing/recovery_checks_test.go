@@ -217,12 +217,7 @@ func TestRecoveryKeepsTheCursorsOfASurvivorThatReceivesASnapshot(t *testing.T) {
 		}
 		survivor.Start()
 		time.Sleep(6 * time.Second)
-		f.isolateAndRecover(survivor, catalogLog)
-		// The survivor has a tail, and only a part of the records before it.
-		require.ErrorContains(t, f.tryRecovery(survivor, testLog), "lacks offsets")
-		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: survivor.Name, Confirm: true}
-		_, err = survivor.Admin.RecoverLog(f.newContext(time.Minute), request)
-		require.NoError(t, err)
+		f.isolateAndRecover(survivor, catalogLog, testLog)
 		response, err := survivor.Logs.GetCursor(t.Context(), &weirv1.GetCursorRequest{Log: testLog, Name: "ledger"})
 		require.NoError(t, err)
 		require.EqualValues(t, 1, response.Cursor.Offset)
