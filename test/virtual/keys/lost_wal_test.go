@@ -66,13 +66,13 @@ func TestRecoveryWithoutAWALReportsTheLossOfAKeyDirectoryThatNoSealNames(t *test
 }
 
 func TestRecoveryWithoutAWALReportsNoExpiredKeyFile(t *testing.T) {
-	const window = 5 * time.Minute
+	const window = 2 * time.Minute
 	settings := newTrimmedSettings()
 	settings.IdempotencyWindowMs = uint64(window.Milliseconds())
 	runWithLog(t, virtual.Options{}, 1, settings, func(t *testing.T, l *keyedLog) {
 		l.storeTrimmedKeys()
 		survivor := l.FindLeader(logName)
-		time.Sleep(3 * window)
+		time.Sleep(2 * window)
 		require.Empty(t, listFiles(survivor, ".keyindex"))
 		require.False(t, l.recoverWithoutWAL(survivor).LosesIdempotencyKeys)
 	})
