@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/daemon"
 	"github.com/saltmarsh/weir/internal/backup"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -44,6 +45,8 @@ type Node struct {
 	// CPUSlowdown, unless 0, multiplies the time of that work, so that an overload needs fewer calls.
 	CPUSlowdown int
 	Disk        *disk.Disk
+	// LookupHost, if not nil, is the name server of the next process, which caches its answers as on a real host.
+	LookupHost func(ctx context.Context, name string) ([]string, error)
 	// Admin and Logs call this node from OperatorHost.
 	Admin weirv1.AdminServiceClient
 	Logs  weirv1.LogServiceClient
@@ -160,6 +163,10 @@ func (n *Node) startProcess(settings config.Node) {
 		AWS:   backup.AWS{Credentials: storetest.NewCredentials(storetest.AccessKey, storetest.SecretKey)},
 		Exit:  func() { n.handleExit(p, nil) },
 		Abort: func() { n.handleExit(p, errStopTimeout) },
+	}
+	if n.LookupHost != nil {
+		resolving := socket.NewResolvingNetwork(p.sockets, n.LookupHost)
+		host.Network, host.LookupHost = resolving, resolving.LookupHost
 	}
 	if n.HasLimitedCPU {
 		host.Cores = &modelledCore{slowdown: max(n.CPUSlowdown, 1)}
