@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,8 @@ func newBackupStatusCommand(options *globalOptions) *cobra.Command {
 
 func addBackupStatus(text *textOutput, status *weirv1.GetBackupStatusResponse) {
 	switch {
+	case !status.Enabled && slices.ContainsFunc(status.Nodes, func(node *weirv1.NodeBackupStatus) bool { return node.ObjectStore != "" }):
+		text.addLine("The cluster has no backup yet. It begins at cluster version 4, once a node has reached its object store.")
 	case !status.Enabled:
 		text.addLine("The cluster has no backup. It gets one when its nodes run with --object-store.")
 	case status.PendingLogCount == 0 && status.DependentLogCount > 0:

@@ -74,7 +74,7 @@ func (o *credentialOptions) readToken() (string, error) {
 		o.token = strings.TrimSpace(string(content))
 	}
 	if strings.ContainsFunc(o.token, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return "", errors.New("the token must be one word of printable ASCII characters")
+		return "", errors.New("the token in --token-file or --token must be one word of printable ASCII characters; give only the word that starts with weir_")
 	}
 	return o.token, nil
 }

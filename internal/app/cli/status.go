@@ -54,7 +54,7 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 	if slices.ContainsFunc(status.Problems, func(p *weirv1.Problem) bool { return p.Cause == "restore" }) && !status.HasBackup {
 		text.addLine("the cluster has no backup until its own object store has a copy of its restored logs")
 	} else if !status.HasBackup {
-		text.addLine("the cluster has no backup; see --object-store")
+		text.addLine("the cluster has no backup; see 'weir backup status'")
 	}
 	if appends := status.Appends; appends != nil {
 		text.addLine("publishers: %.1f appends/s with %.1f records/s, %.1f misses/s, p99 %s",

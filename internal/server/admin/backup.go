@@ -132,6 +132,9 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	s.Backup.WaitForCatalog(ctx, state, uploadTimeout)
 	plan, err := s.Backup.PlanRestore(ctx, request, true)
 	if err != nil {
+		if storeErr := s.Backup.WaitForStore(ctx); storeErr != nil {
+			err = fmt.Errorf("%w; %w", err, storeErr)
+		}
 		return nil, convertStoreError(err)
 	}
 	response := &weirv1.VerifyBackupResponse{}
