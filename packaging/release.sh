@@ -28,8 +28,8 @@ build_binary() {
 # copy_documents DIRECTORY keeps the paths that the documents' links use.
 copy_documents() {
   mkdir -p "$1"
-  git ls-files -z README.md CHANGELOG.md LICENSE docs examples 'api/weir/v1/*.proto' 'api/weir/v1/*.json' tools/googleapis \
-    packaging/weir.service packaging/weir.yaml packaging/prometheus/alerts.yml packaging/grafana/dashboard.json |
+  git ls-files -z README.md CHANGELOG.md LICENSE docs examples journal bench/README.md 'api/weir/*.proto' 'api/weir/v1/*.json' \
+    tools/googleapis packaging/weir.service packaging/weir.yaml packaging/prometheus/alerts.yml packaging/grafana/dashboard.json |
     xargs --null cp --parents --target-directory="$1"
 }
 
@@ -67,6 +67,10 @@ build_debian_package() {
 host_binary="$staging_directory/host/weir"
 build_binary "$host_binary"
 read -r _ version _ < <("$host_binary" version)
+if [[ $version != v* ]]; then
+  echo "Go found no version for $repository_directory: build the release in a clone, not in a git worktree" >&2
+  exit 1
+fi
 version=${version#v}
 mkdir "$staging_directory/completion"
 for shell in bash zsh fish; do

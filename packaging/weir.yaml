@@ -11,6 +11,7 @@ data-dir: /var/lib/weir
 # join: [10.0.0.1:7400, 10.0.0.2:7400, 10.0.0.3:7400]
 # certs-dir: /etc/weir/certs
 
-# For a backup, set these on every node; see docs/backup.md.
+# For a backup, set these on every node; see docs/backup.md. The service reads its AWS variables from /etc/weir/weir.env.
 # object-store: s3://BUCKET/PREFIX
+# object-store-endpoint: https://s3.example.com
 # object-store-key-file: /etc/weir/backup.key

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/docs"
 )
 
 // requireDemoPasses runs an installed binary in an empty directory.
@@ -45,6 +46,7 @@ func TestReleasePackages(t *testing.T) {
 	installedPath := filepath.Join(rootDirectory, "usr/bin/weir")
 	requireDemoPasses(t, installedPath)
 	require.FileExists(t, filepath.Join(rootDirectory, "usr/lib/systemd/system/weir.service"))
+	docs.AssertLinksResolve(t, filepath.Join(rootDirectory, "usr/share/doc/weir"))
 
 	var settings config.Node
 	flags := settings.NewFlagSet()

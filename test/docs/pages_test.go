@@ -24,9 +24,7 @@ var shouldUpdatePages = flag.Bool("update", false, "rewrite the generated parts 
 // readFile takes a path relative to the repository's root.
 func readFile(t *testing.T, path string) string {
 	t.Helper()
-	content, err := os.ReadFile(filepath.Join(repositoryDirectory, path))
-	require.NoError(t, err)
-	return string(content)
+	return readPage(t, filepath.Join(repositoryDirectory, path))
 }
 
 // requireContent compares a page with expected or, with -update, rewrites it.
@@ -80,33 +78,4 @@ func TestHTTPPageListsEveryRoute(t *testing.T) {
 	}
 }
 
-// listAnchors returns the fragments that GitHub derives from the headings of page.
-func listAnchors(page string) []string {
-	punctuation := regexp.MustCompile(`[^\w -]`)
-	var anchors []string
-	for _, match := range regexp.MustCompile(`(?m)^#+ (.+)$`).FindAllStringSubmatch(page, -1) {
-		anchors = append(anchors, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
-	}
-	return anchors
-}
-
-func TestRelativeLinksResolve(t *testing.T) {
-	link := regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`)
-	for _, pattern := range []string{"*.md", "docs/*.md", "examples/*.md"} {
-		paths, err := filepath.Glob(filepath.Join(repositoryDirectory, pattern))
-		require.NoError(t, err)
-		for _, path := range paths {
-			for _, match := range link.FindAllStringSubmatch(readFile(t, strings.TrimPrefix(path, repositoryDirectory)), -1) {
-				targetPath, anchor := path, match[2]
-				if match[1] != "" {
-					targetPath = filepath.Join(filepath.Dir(path), match[1])
-				}
-				_, err := os.Stat(targetPath)
-				if assert.NoError(t, err, "link in %s", path) && anchor != "" {
-					targetPage := readFile(t, strings.TrimPrefix(targetPath, repositoryDirectory))
-					assert.Contains(t, listAnchors(targetPage), anchor, "link from %s to %s", path, targetPath)
-				}
-			}
-		}
-	}
-}
+func TestRelativeLinksResolve(t *testing.T) { AssertLinksResolve(t, repositoryDirectory) }
