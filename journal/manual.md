@@ -16,6 +16,26 @@ Each fix had added a sentence to a page and a line to the changelog. The Markdow
 
 The test of the links now checks anchors too, because sections moved.
 
+## A new user's trial of v0.4.0
+
+A model followed the docs on loopback, with the binary of the release archive. It deployed three nodes with TLS, tokens and an encrypted backup in SeaweedFS, appended, read, undeleted a log
+and restored one to a time. It then killed all nodes, erased their disks and restored the cluster, twice. The 1,000 records of one log, the records and the cursor of another, an idempotency key, a protection and the applications' tokens came back.
+The binary from `go install` with a local git URL ran the commands of the README and the first eleven of `cli.md`. The Debian package was built, but neither installed nor started under systemd.
+
+| Finding | Change |
+|---|---|
+| The package's docs linked to `journal/`, `bench/README.md` and `catalog.proto`, which it lacked | It has them, and the test of the package checks its links. Rewriting the links to URLs was rejected: a private mirror has none |
+| The service had no documented source of S3 credentials. Its home is the data directory, which the recovery steps erase | The unit reads `/etc/weir/weir.env` |
+| The docs had no command that installs the archive, no example of an endpoint, and no zone in the secured deployment | Added |
+| In a git worktree Go stamps no version, and `dpkg-deb` refused `(devel)` | `release.sh` names the cause |
+| With a wrong S3 secret, `weir backup status` advised `--object-store`, which the nodes had | It says that no node has reached the store |
+| The new cluster started with a new key, and got the right one in its place. The restore worked, but `weir backup verify` found "no matching backup" | The error adds why the node cannot use the store. The restore's steps say to keep both keys |
+| The whole output of `weir cluster init` as a token file got an error that named neither the flag nor the remedy | It names both |
+| A restore to a time just after the log's undelete omitted a record, with a warning | Listed as a limit |
+| `weir backup verify` was silent for over 40 s while a leader could not upload | The docs state the wait |
+
+Left as it is: for a minute, failing uploads leave `weir status` healthy, with the error at the severity `info`. A repeated restore reports the logs as restored, with 0 B.
+
 ## Details that left the manual
 
 They held at commit 5667599d. A user need not act on them, but they record intended behaviour.
