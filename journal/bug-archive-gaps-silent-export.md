@@ -1,6 +1,6 @@
 # archive-gaps: an export skipped missing offsets and exited with status 0
 
-Found by the tester of damaged frames, in archives of a node that had lost its WAL.
+Found by the test of damaged frames, in archives of a node that had lost its WAL.
 
 ## Cause
 

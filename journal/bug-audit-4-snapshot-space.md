@@ -1,6 +1,6 @@
 # audit-4: a snapshot needs twice the retention
 
-Found by the tester of histories. A node that was down for one retention filled its disk with the snapshot, and never recovered.
+Found by the test of histories. A node that was down for one retention filled its disk with the snapshot, and never recovered.
 
 ## Cause
 

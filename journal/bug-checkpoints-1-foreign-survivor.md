@@ -7,7 +7,7 @@ The [masked format](foreign-content.md) has since removed the cause. This file d
   With `--from` the intact node, it restored every record.
 - **Cause:** a repair starts again at the zero position only after a source has answered that the damaged position diverges. A source whose log
   is not open dropped that answer. It now sends it.
-- **A worse case**, found by the fixer: if the foreign block had more records than the whole log, the recovery succeeded and served the foreign records.
+- **A worse case**, found during the fix: if the foreign block had more records than the whole log, the recovery succeeded and served the foreign records.
   The log's own frames had lower offsets, so they were no run, and the store looked like the longest one with a torn tail.
   The offsets of a first run [within the first 4 KiB](bug-vault-1-foreign-last-block.md) now exclude no later run, because that file has no trimmed frames. The store then ends with its own frames, and is repaired.
   If a survivor without a checkpoint still ends before further data, the recovery compares its first frame with those of the other nodes, and refuses if only other ones answer.

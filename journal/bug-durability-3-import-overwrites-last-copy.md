@@ -1,6 +1,6 @@
 # durability-3: a catch-up overwrites the last intact copy of a record
 
-Found by the fixer of [durability-1](bug-durability-1-last-copy-in-an-import.md), in 20 of 20 runs in virtual time and in the one run on real
+Found during the fix of [durability-1](bug-durability-1-last-copy-in-an-import.md), in 20 of 20 runs in virtual time and in the one run on real
 processes. A node loses its WAL and has a damaged frame in its last segment. A later record is damaged on both other replicas. After the
 node's start, no file has that record.
 

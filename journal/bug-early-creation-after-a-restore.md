@@ -1,6 +1,6 @@
 # early-creation: a log that is created right after a restore waits for an operator
 
-Found by a fixer in virtual time, in 20 of 20 runs.
+Found by a test in virtual time, in 20 of 20 runs.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # early-restart: a restart right after `weir log recover` made a restored log wait again
 
-**Found by** a fixer in virtual time, in 5 of 5 runs, after an untraced report.
+**Found by** a test in virtual time, in 5 of 5 runs, after an untraced report.
 
 **Symptom.** A log's only replica was restored and recovered. Its node was killed when the command returned, and the log then accepted no append.
 

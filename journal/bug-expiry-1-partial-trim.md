@@ -1,6 +1,6 @@
 # expiry-1: a recovery from a partly freed replica never completes its trim
 
-Found by the tester of expiry, in the unreleased fix of [audit-4](bug-audit-4-snapshot-space.md). After a forced recovery from a snapshot's
+Found by the test of expiry, in the unreleased fix of [audit-4](bug-audit-4-snapshot-space.md). After a forced recovery from a snapshot's
 receiver that had freed only some segments, reads from the start timed out, new replicas never caught up, and retention stopped.
 
 ## Cause

@@ -1,6 +1,6 @@
 # expiry-2: after a restart, damage to an expired record hides the retained ones
 
-Found by the tester of expiry. A sole replica trimmed, took no later append and restarted with one damaged byte in an expired record. None
+Found by the test of expiry. A sole replica trimmed, took no later append and restarted with one damaged byte in an expired record. None
 of the segment's retained records was readable, and with a live idempotency key the replica did not start.
 
 ## Cause

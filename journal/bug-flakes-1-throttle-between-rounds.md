@@ -1,6 +1,6 @@
 # A recovery under `--throttle-writers` never ended (flakes-1)
 
-- **Found by** a fixer, with the first test that requires this promise. The scenario checks it only as a target.
+- **Found by** the first test that requires this promise. The scenario checks it only as a target.
 - **Symptom:** with writers of 2 MiB/s, a follower's disk of 1.5 MiB/s and a backlog limit of 2 MiB, the lag stayed at 4 to 8 MB until the load ended.
 - **Cause:** a recovery takes several snapshots, and each installation cleared the follower's rate hint. Until the next report of progress, the leader
   admitted everything that the client had queued, which undid the gain of the round.

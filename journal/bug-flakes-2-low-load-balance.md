@@ -1,6 +1,6 @@
 # Leader load stays uneven at low rates (uneven-low-load) (open)
 
-- **Found by** a fixer, with a test of the promise of 15% on a whole cluster.
+- **Found by** a test of the promise of 15% on a whole cluster.
 - **Symptom:** six nodes with 200 appends/s had 0.80 to 1.21 of the mean a minute after they grew from three.
   With 30 appends/s, one run in about ten had 16 to 25 of 120 leaders, so `TestGrownClusterBalancesItsReplicasWithoutAMiss` omits the leaders.
 - **Cause:** balancing starts at 10% of the mean plus `rateNoise`, which is 2 x sqrt(rate / 3) for a node's rate in appends/s. The sum exceeds 15%

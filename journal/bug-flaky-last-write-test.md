@@ -1,6 +1,6 @@
 # A test of an unreadable last write fails at random
 
-A fixer saw one failure of `TestLogWaitsForAnOperatorIfEveryCopyOfAnAppendMayBeLost/three_replicas`, whose output was not kept. It did not
+`TestLogWaitsForAnOperatorIfEveryCopyOfAnAppendMayBeLost/three_replicas` failed once. Its output was not kept. It did not
 recur in over 700 runs, but 4 of 210 runs with other seeds failed, all in the same way.
 
 ## Cause

@@ -1,6 +1,6 @@
 # forgotten-dry-run: a recovery lost more than its dry run had shown
 
-**Found by** a fixer, as a limit of [an earlier fix](bug-recovery-offset-below-its-plan.md), and confirmed in virtual time.
+**Found** during another fix, as a limit of [an earlier fix](bug-recovery-offset-below-its-plan.md), and confirmed in virtual time.
 
 **Symptom.** After a restart of the surviving nodes, `log recover --yes` left out the node with the longest history. With `--from`, it accepted
 damage that had followed the dry run.

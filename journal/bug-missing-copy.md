@@ -1,6 +1,6 @@
 # missing-copy: a restore emptied a log that was in none of the copies
 
-**Found by** a fixer, from a documented limit of staggered copies, in virtual time.
+**Found** during another fix, from a documented limit of staggered copies, in virtual time.
 
 **Symptom.** All replicas of a log had moved to nodes that were already copied. The log waited for an operator, but the usual
 `log recover --possible-loss --yes` then served it empty. The only sign was "offset 0" in one line among those of all logs.

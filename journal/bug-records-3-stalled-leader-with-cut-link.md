@@ -1,6 +1,6 @@
 # records-3: a leader with a stalled disk and one cut link is never replaced
 
-Found by an independent tester. The link between the leader and one follower was cut, and then the leader's fsyncs hung or took 2.5 s. Both followers
+Found by an independent test. The link between the leader and one follower was cut, and then the leader's fsyncs hung or took 2.5 s. Both followers
 were healthy and connected, but no append was acknowledged until the leader was killed.
 
 ## Cause

@@ -1,6 +1,6 @@
 # relay-link: a node keeps a failed tunnel whose relay it does not suspect (open)
 
-- **Found by** the fixer of [relays-2](bug-relays-2-frozen-relay.md).
+- **Found** during the fix of [relays-2](bug-relays-2-frozen-relay.md).
 - **Symptom:** a node forwards through a tunnel, and the link between the relay and the leader fails too. Forwarded calls time out until gRPC's keepalive
   ends the tunnel, although other relays work. By the code, the same holds for a frozen relay that shares no log with the node, and also if only the
   peer port to the leader is blocked, where calls were direct before c335ede.

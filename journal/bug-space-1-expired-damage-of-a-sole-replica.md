@@ -1,6 +1,6 @@
 # space-1: damage in expired records blocks the move of a sole replica
 
-Suspected by a fixer, and shown by `TestSoleReplicaWithDamagedExpiredRecordsMoves`: the move never ended.
+Suspected during another fix, and shown by `TestSoleReplicaWithDamagedExpiredRecordsMoves`: the move never ended.
 
 A snapshot begins at the start of a segment, which may precede the first retained record. A scrub removed damaged, expired frames only
 up to the start of another replica. It now also removes them up to the next intact block of its own index, if no retained record precedes

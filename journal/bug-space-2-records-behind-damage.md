@@ -2,7 +2,7 @@
 
 The [masked format](foreign-content.md) has since removed the cause. This file describes the heuristics before it.
 
-The tester of trims saw 1 to 3 intact records that were neither readable nor archived after `log recover --from` had accepted damage in an
+The test of trims saw 1 to 3 intact records that were neither readable nor archived after `log recover --from` had accepted damage in an
 earlier segment.
 
 ## Cause

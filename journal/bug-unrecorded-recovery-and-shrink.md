@@ -1,6 +1,6 @@
 # unrecorded-recovery: a shrink after a recovery at cluster version 1 was recorded as a recovery
 
-**Found by** a fixer, as a limit of the fix of [upgrades-1](bug-upgrades-1-false-recovery.md), and confirmed in virtual time.
+**Found** during another fix, as a limit of the fix of [upgrades-1](bug-upgrades-1-false-recovery.md), and confirmed in virtual time.
 
 **Symptom.** The catalog began a new history when it went down to one voter.
 

@@ -21,7 +21,7 @@ Every administrative read fell back to the local catalog without saying so, and 
 | `archive list` | Exit status 0 with unreachable nodes | Status 1, after the archives that it found. |
 | `node drain`, `node decommission` | The first server's `UNAVAILABLE` is final | They try each server. |
 
-The first fix kept the last report, which a new controller lacks. A fixer found two more gaps: a forced deletion or recovery after the last
+The first fix kept the last report, which a new controller lacks. A later fix found two more gaps: a forced deletion or recovery after the last
 report, and a node with a hung disk that reports no archives before it has seen that operation. A forced operation now voids all reports,
 and a node says when its report is outdated. A record of the holders in the catalog was rejected: it closes neither gap, and changes a format.
 
@@ -33,7 +33,7 @@ is useless during the outages that it should explain.
 Listings fail after 5 s without the catalog's leader. A dead node that may have archives is removed only after `--repair-after`.
 
 A server of v0.2.0 still lists its copy. Each new controller starts that wait again, unless a peer knows how long the node has been gone.
-Dead nodes must be removable, so the wait ends, and the command then says that the node did not answer, or had records that awaited an archive. A tester found that
+Dead nodes must be removable, so the wait ends, and the command then says that the node did not answer, or had records that awaited an archive. A test found that
 second case beside a hung disk (removals-3), and the status now reports it as `archives_pending`. If it runs again, it joins and reports its archives.
 
 ## Tests

@@ -157,7 +157,7 @@ For comparison, the median idle node of the 60 had 16 peers, 4.1% of a core and 
 
 ## The second round
 
-This round covers the commits from f7e5abf to 6b9cf27, again by someone who wrote none of them. The event loop's cycles and the batch period act only
+This round covers the commits from f7e5abf to 6b9cf27, again independently of their authors. The event loop's cycles and the batch period act only
 under load on a real network, so no earlier fault test had reached them.
 
 ### Histories

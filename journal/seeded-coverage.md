@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The seeded runs](whole-cluster-tests.md) passed while testers found stalls under a hung disk and losses in restores. They required
+[The seeded runs](whole-cluster-tests.md) passed while independent tests found stalls under a hung disk and losses in restores. They required
 progress only after every fault had healed, and a restore only had to keep the records from before its first copy.
 Seeds 301 to 3,300 passed on c7de5a7, so more seeds were not the answer.
 
