@@ -308,7 +308,8 @@ func (e *entrySet) reportFailure(failed *session) (hasMoved bool) {
 		e.setPrimary(1)
 		e.recordMove()
 		return true
-	case failed.isSilent.Load() && e.sessions[1].isSilent.Load():
+	case e.sessions[1].isSilent.Load() && (failed.isSilent.Load() || !failed.isLate.Load()):
+		// A primary that is not late has failed to reach a leader.
 		e.demandSession()
 	}
 	return false

@@ -78,14 +78,18 @@ After a rollback without a trace, `test/sim` suspected no node until the victim 
 | The other voter with the most up-to-date log | 1 of 40,000 seeds had two leaders in one term: the only node that knew that term was cut off, which is the residual case |
 | Also one voter with a higher term, if there is any | 60,000 seeds with 6,434 such rollbacks passed. Chosen |
 
-## Two seeds with a wrong expectation
+## Two seeds that failed rarely
 
-**Seed 268** failed in 4 of 183 runs with "a log with a healthy majority takes no appends". The first guess was a stalled recovery. The run now logs every replica four times a second while it checks progress, and that showed a log
+**Seed 268** failed in 4 of 183 runs with "a log with a healthy majority takes no appends", for two causes. The first guess was a stalled recovery. The run now logs every replica four times a second while it checks progress, and that showed a log
 that committed all the time. It had a backlog limit of 32 entries and needed a follower with fsyncs of 60 ms. Only a checkpoint returns credit, so it carried 16 to 50 appends/s, the least while that follower fetched its history, and refused
-about 15 more each second. The probe got `BUSY` three or four times in its 2 s. That is the documented result of an overload, and does not break P5. The fourth failure preceded this logging, and its last attempt had gone to an entry node without a leader.
+about 15 more each second. The probe got `BUSY` three or four times in its 2 s. That is the documented result of an overload, and does not break P5.
 
 With that limit only, and only while the other publishers get `BUSY`, one of their appends that is sent and acknowledged within the probe's 2 s now counts in its place. It proves the same bound. Pausing those publishers would have changed the workload.
 Requiring 32 acknowledgements was tried first, and one failed run had only 32 entries in all.
+
+The seed then still failed in 1 of 120 runs, for a bug of the Go client. Its entry node had lost power, so it moved to its standby, which was cut off from its peers and answered that it reached no leader. The client opened a third session only if both
+were silent or both answered, so it waited 3 s for the silent one to end. It now also opens one if the standby is silent and a primary that answers in time has failed. `TestPublisherLeavesAnIsolatedAndASilentEntryNodeInTime` timed out in 20 of 20 runs before,
+and now takes at most 1.4 s.
 
 **Seed 191** failed in 2 of 29 runs because a recovery was refused. A log had one replica and moved. The copy of its target had only a tail, and the copy of its source was from after the move. `weir log recover` named the missing offsets and asked for `--from`,
 as [documented](../docs/recovery.md), and the test repeated the same call. It now accepts that loss, if the log was moved. Each missing record that another copy had must still be in an archive, and the log may lack nothing else.

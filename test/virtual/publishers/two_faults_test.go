@@ -1,0 +1,39 @@
+package publishers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+func TestPublisherLeavesAnIsolatedAndASilentEntryNodeInTime(t *testing.T) {
+	for name, silentIndex := range map[string]int{"silent primary": 0, "silent standby": 1} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
+				c.CreateLogs(3, testLog)
+				addIdleClients(t, c)
+				replicas := c.FindReplicas(testLog)
+				entryNodes := c.ListOthers(replicas...)
+				c.Network.SetLinks([]string{publisherHost}, virtual.ListNames(replicas...), network.Conditions{IsRefusing: true})
+				var meter trafficMeter
+				publisher := newClientOf(c, entryNodes[0], meter.newDialer(c))
+				for meter.openCount.Load() < 2 {
+					_, err := publisher.Append(t.Context(), testLog, client.Record{})
+					require.NoError(t, err)
+					time.Sleep(250 * time.Millisecond)
+				}
+				c.Network.Heal()
+				entryNodes[silentIndex].LosePower()
+				c.Isolate(entryNodes[1-silentIndex])
+				time.Sleep(3 * time.Second)
+				_, err := publisher.Append(t.Context(), testLog, client.Record{})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
