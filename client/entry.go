@@ -5,6 +5,8 @@ package client
 // probe or lookup. The first node that answers decides whether the client needs that. See journal/entry-nodes.md.
 
 import (
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +32,8 @@ const (
 	// If both sessions fail within alternationWindow, the client tries another node. A log that has lost its majority looks
 	// the same, so the pause before the next try doubles up to maxReplacementPause.
 	alternationWindow, maxReplacementPause = time.Second, time.Minute
+	// A node is the last candidate for revisitDelay after its connection has begun, or it has failed as the primary.
+	revisitDelay = 5 * time.Second
 	// maxIdleReviews is the number of reviews without an append after which the standby is closed.
 	maxIdleReviews = 6
 	// One in standbyRenewalOdds reviews replaces the standby, so that a new or returned node gets its share.
@@ -76,6 +80,8 @@ type entrySet struct {
 	needsSession bool
 	// candidates are the nodes to try next.
 	candidates []*node
+	// revisitTimes has the ends of revisitDelay.
+	revisitTimes map[*node]time.Duration
 	// failureCount counts the connections that have failed since the last success, and lastFailure describes one.
 	failureCount int
 	lastFailure  *weirv1.Error
@@ -92,7 +98,7 @@ type entrySet struct {
 }
 
 func newEntrySet(c *Client) *entrySet {
-	e := &entrySet{client: c}
+	e := &entrySet{client: c, revisitTimes: make(map[*node]time.Duration)}
 	e.connectTimer = time.AfterFunc(never, func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -180,16 +186,20 @@ func (e *entrySet) takeCandidate() *node {
 		hasNode := func(s *session) bool { return s.node == candidate }
 		return slices.ContainsFunc(e.sessions, hasNode) || slices.ContainsFunc(e.connecting, hasNode)
 	}
-	e.candidates = slices.DeleteFunc(e.candidates, isInUse)
+	now := e.client.getTime()
+	maps.DeleteFunc(e.revisitTimes, func(_ *node, revisitTime time.Duration) bool { return now >= revisitTime })
+	e.candidates = slices.DeleteFunc(e.candidates, func(candidate *node) bool { return isInUse(candidate) || e.revisitTimes[candidate] > 0 })
 	if len(e.candidates) == 0 {
 		e.candidates = slices.DeleteFunc(slices.Clone(e.client.listNodes()), isInUse)
 		rand.Shuffle(len(e.candidates), func(i, j int) { e.candidates[i], e.candidates[j] = e.candidates[j], e.candidates[i] })
+		slices.SortStableFunc(e.candidates, func(a, b *node) int { return cmp.Compare(e.revisitTimes[a], e.revisitTimes[b]) })
 	}
 	if len(e.candidates) == 0 {
 		return nil
 	}
 	target := e.candidates[0]
 	e.candidates = e.candidates[1:]
+	e.revisitTimes[target] = now + revisitDelay
 	return target
 }
 
@@ -299,9 +309,11 @@ func (s *session) getEntryReport() (streamCount int, standbyAddresses []string) 
 func (e *entrySet) reportFailure(failed *session) (hasMoved bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	switch {
-	case len(e.sessions) == 0 || e.sessions[0] != failed:
+	if len(e.sessions) == 0 || e.sessions[0] != failed {
 		return len(e.sessions) > 0 && !e.sessions[0].isLate.Load()
+	}
+	e.revisitTimes[failed.node] = e.client.getTime() + revisitDelay
+	switch {
 	case len(e.sessions) == 1:
 		e.demandSession()
 	case !e.sessions[1].isLate.Load():

@@ -146,3 +146,16 @@ it failing, until the opens were counted by their cause. Reads opened a second c
 session replaces the direct one for calls, direct appends and relays. Two tests that expected the two extra connections now expect none.
 
 One of about 20 runs then ended in a division by zero in `computeHedgeTime`, which read a flag twice while a dial completed. That race would have crashed a publisher. It has no test of its own, because the window is a few instructions.
+
+## Finding an entry node while most nodes are faulty
+
+Seed 123 failed once: three of five nodes were cut off or frozen, and a client needed 4.9 s to find one of the other two. A cut-off node held each append for 400 ms, although it had suspected the log's voters for seconds.
+The client could also connect again to the node that it had just replaced, and each such try doubled its pause. `TestPublisherFindsAnEntryNodeInTimeWhileMostNodesAreFaulty` gives an append its default 2 s.
+
+| Variant | Appends that timed out |
+|---|---|
+| Before | 20 of 80 |
+| A node that suspects a majority of the log's voters holds an append for 100 ms | 9 of 100 |
+| That, and the client prefers nodes that it has not tried for 5 s | 0 of 400, and the slowest took under 1.5 s |
+
+No hold at all was rejected without a run. If a log has really lost its majority, all its publishers would then repeat their appends every 50 ms. They now do so about three times as often as before.

@@ -182,6 +182,8 @@ func (m *fakeMember) SelectConnection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.Connection(id)
 }
 
+func (m *fakeMember) GetSuspicionDuration(ids.NodeID) time.Duration { return 0 }
+
 func (m *fakeMember) FindLeadership(log ids.LogID) node.Leadership {
 	return node.Leadership{Node: m.Leader(log)}
 }

@@ -91,7 +91,7 @@ func newLogService(
 	}
 	service.forwarder = service.newForwarder(stopped)
 	service.entries = entry.New(entry.Config{
-		Cluster: config.Cluster, GetLocalLeader: service.getLocalLeader,
+		Cluster: config.Cluster, GetLocalLeader: service.getLocalLeader, IsSuspected: service.isSuspected,
 		LimitBytes: budget.ForwardedAppends.ComputeBytes(config.MemoryBytes), Stopped: stopped,
 	})
 	service.notices.setListener(service.heartbeats.scheduleNotices)

@@ -75,6 +75,7 @@ type Node interface {
 	ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error)
 	Leader(log ids.LogID) ids.NodeID
 	FindLeadership(log ids.LogID) node.Leadership
+	GetSuspicionDuration(peer ids.NodeID) time.Duration
 }
 
 // Cluster is the part of *cluster.Cluster that locates logs and nodes.

@@ -39,6 +39,11 @@ func (s *logService) getLocalLeader(log ids.LogID) ids.NodeID {
 	return 0
 }
 
+func (s *logService) isSuspected(peer ids.NodeID) bool {
+	localNode := s.localNode()
+	return localNode != nil && localNode.GetSuspicionDuration(peer) > 0
+}
+
 // beginUnaryCall admits a call and gives it a deadline if it has none. Unless it fails, the caller must call endCall.
 func (s *logService) beginUnaryCall(
 	ctx context.Context, defaultTimeout time.Duration,

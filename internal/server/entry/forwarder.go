@@ -51,6 +51,8 @@ type Config struct {
 	Cluster Cluster
 	// GetLocalLeader returns the leader that this node's replica of log knows, or 0.
 	GetLocalLeader func(log ids.LogID) ids.NodeID
+	// IsSuspected is the failure detector's verdict. It is false for a node that shares no log with this one.
+	IsSuspected func(node ids.NodeID) bool
 	// LimitBytes is the share budget.ForwardedAppends.
 	LimitBytes int64
 	// Stopped is closed once the node serves no more calls.

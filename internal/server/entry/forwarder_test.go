@@ -56,7 +56,8 @@ func startIsolatedNode(t *testing.T) (*isolatedNode, *Forwarder) {
 	}
 	return n, New(Config{
 		Cluster: n, GetLocalLeader: func(ids.LogID) ids.NodeID { return ids.NodeID(n.localLeader.Load()) },
-		LimitBytes: maxAppends*originBytes + 1, Stopped: t.Context().Done(),
+		IsSuspected: func(ids.NodeID) bool { return false },
+		LimitBytes:  maxAppends*originBytes + 1, Stopped: t.Context().Done(),
 	})
 }
 

@@ -16,6 +16,9 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// holdTimeout is the time since its arrival after which an append's publisher should try another entry node.
 	holdTimeout = 400 * time.Millisecond
+	// cutOffHoldTimeout replaces it while the node suspects a majority of the log's voters, so that no election would help. It
+	// still limits the rate of retries if that majority is lost.
+	cutOffHoldTimeout = 100 * time.Millisecond
 	// pollInterval is the time between two queries for a log with held results. Notices announce an election sooner.
 	pollInterval = 200 * time.Millisecond
 	maxPollNames = 1000
@@ -106,6 +109,16 @@ func (f *Forwarder) reachesAllReplicas(log *catalog.Log) bool {
 	return true
 }
 
+func (f *Forwarder) suspectsMajority(log *catalog.Log) bool {
+	suspectedCount := 0
+	for _, voter := range log.Voters {
+		if f.config.IsSuspected(voter.Node()) {
+			suspectedCount++
+		}
+	}
+	return 2*suspectedCount > len(log.Voters)
+}
+
 // holdResult delays failure until releaseResults.
 func (f *Forwarder) holdResult(source origin, failure *weirv1.Error) {
 	held := f.held[source.log]
@@ -134,8 +147,12 @@ func (f *Forwarder) releaseResults(logID ids.LogID) (isEmpty bool) {
 	if self := state.Node(f.config.Cluster.NodeID()); !isDecided && self != nil && f.reachesAllReplicas(log) {
 		leaderAddress = self.Address // No other entry node would find a leader either.
 	}
+	timeout := holdTimeout
+	if !isDecided && f.suspectsMajority(log) {
+		timeout = cutOffHoldTimeout
+	}
 	held.results = slices.DeleteFunc(held.results, func(result heldResult) bool {
-		isDue := isDecided || now-result.arrivalTime >= holdTimeout
+		isDue := isDecided || now-result.arrivalTime >= timeout
 		if isDue {
 			f.failAppend(result.origin, &weirv1.Error{
 				Code: result.failure.Code, Message: result.failure.Message, LeaderAddress: leaderAddress,
