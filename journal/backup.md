@@ -82,7 +82,7 @@ others, at $0.005 for 1,000 PUTs or LISTs and $0.0004 for 1,000 GETs. Its last t
 | Key objects, and the collector's listings | 7.8 million each | $81 | |
 | Audit and checks | | $20 | **$409** |
 | With a year's retention on every log: the daily search for expired objects | 13 million LISTs | $71 | **$480** |
-| With eviction: each replica reads each object | 130 million GETs | $58 | **$538** |
+| With eviction: each replica reads each object | 130 million GETs | $58 | **$538**; [more, once counted](tiering.md#requests) |
 
 Segment objects at 60 instead of 64 MiB save $12, because a fifth object took the rest. A search every 3.5 days would save $51, but keep $80 of expired objects.
 

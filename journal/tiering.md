@@ -3,7 +3,7 @@
 Ninety days of the target need 933 TB of local disks, and the repair of a lost machine copied all of its part. The [backup](backup.md) already has those records.
 So a replica may drop what the segment objects have, and a new one need not fetch it. The danger is that an absence passes for a trim, and removes the records everywhere.
 
-Eviction is behind `config.evictionSwitch`. Reading from objects, their audit and the repair from them are always on.
+Eviction was behind a switch until an independent test, the [outage](#an-outage-of-the-store) and the [million segments](#group-filters) had passed.
 
 ## Where an evicted range lives
 
@@ -88,11 +88,11 @@ the writers, since each waits for a checkpoint. With steps of 32,768, at 5,000 a
 
 ## Lookups
 
-A lookup is linear: about 8 µs of CPU for each local segment with a warm cache, which 16 goroutines share, and two requests for each object, 64 at a time. Calculated for 50 ms, that is
+A lookup was linear: about 8 µs of CPU for each local segment with a warm cache, which 16 goroutines share, and two requests for each object, 64 at a time. Calculated for 50 ms, that is
 10 GB of history a second. The table above meets the target only because its segments are tiny. A real million is 4 million objects.
 
 A lookup now runs in parts, so it keeps its deadline and lets other reads pass. Making it fast needs a second level: one object for each group with the filters of its objects, partitioned by
-key hash, so that one ranged request covers 16 GiB. That is not built.
+key hash, so that one ranged request covers 16 GiB. That is built only for [local segments](#group-filters).
 
 ### The cost of a local segment
 
@@ -118,6 +118,48 @@ A restart right after the load took 3.1 and 3.8 s. The recovery copied the list 
 | Another run: 302,000 local and then twice 265,000, load average 133 on 32 cores | 2.22, 1.73, 1.71 s | 2.50, 1.84, 1.44 s | 1.06 to 2.03 s |
 
 Neither run missed any of its first 1,008,000 appends, with a p99 of at most 14 ms, a live heap of at most 210 MiB, and CPU steal below 1%. So the second for a lookup holds only with a warm cache and about four free cores.
+
+### Group filters
+
+So the segments that start within 256 times `--segment-bytes` now share one Bloom filter on disk. The key's hash selects a page of 4 KiB, which names the positions that it covers. A lookup skips to the start of a page only if it has reached its end,
+whose hash identifies the log and the history. Nothing else is trusted, so the file needs no sync, and a trim, a truncation or a fill cannot make it wrong. A node keeps three numbers for each log, and nothing for a filter.
+
+| Option | Why not, or why |
+|---|---|
+| Groups of 256 manifest entries | A trim or a fill renumbers them |
+| A group ends where a segment's hash ends in a zero byte | It needs no setting, but each filter's name comes from the manifest or from the previous filter, so a cold lookup could not read them concurrently |
+| A list of the filters in memory | It grows with the history |
+| An exact index of hash and segment | Twice the size, and a table of pages. It would save the reads of 256 indexes in a group that has the key |
+| **Groups by stream byte, and a filter without segment numbers** | Chosen. The names follow from a position. After `--segment-bytes` changes, the filters are built again, and segments that are far smaller than it share too large a group |
+
+The pages follow the order of the indexes' buckets, so a build holds 4 MiB and reads each bucket about once, whatever the number of keys. Calculated for records of 1 KiB, a group has 16 million keys and a filter of 32 MB.
+It accepts one absent key in 1,700, and one in 250 more through its 32-bit hash. So 250,000 segments take about 1,000 reads of filters and 1,200 of indexes. With records of 100 bytes the hash accepts 4% of the groups.
+Segments of real size, and a cold disk with that many, were not measured.
+
+| `bench/history`: 1,004,000 segments, 278,000 local; a directory as the store, four cores, tmpfs, load average 83 on 32 cores | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| First append after a kill | 1.60 s | 1.51 s | 1.84 s |
+| Oldest key, the first lookup after that restart | 0.88 s | 0.03 s | 0.77 s |
+| Absent key, the second | 0.05 s | 0.01 s | 0.18 s |
+
+No append missed, with a p99 of at most 7 ms and CPU steal below 0.1%. The spread of the first lookup is not explained. In one profile of such a lookup, half of its time was in the kernel's `pread` of one index, while the new process
+was still touching its huge pages. A profile of the restart had a fifth of its CPU time in listing the directory. It no longer parses the names of the indexes, which was not timed by itself.
+
+An earlier run had only 150,000 local segments, because the program had guessed their size. A seal has the sequencer's state, which grows with the producers.
+
+## Requests
+
+[The estimate](backup.md#requests) had two GETs for each replica and object. A count shows three, for the envelope, the index and the frames. Each step of an eviction also reads the store's identity, and lists its objects unless
+the node has that listing cached. The listings of 5,000 replicas do not fit that cache. Scaled as there:
+
+| | Requests a month | Cost |
+|---|---|---|
+| Three replicas read 22 million objects | 200 million GETs | $79 |
+| A daily step for each replica of a quiet log | 8 million LISTs and GETs | $44 |
+| Steps of 64 MiB in the active logs; the busiest keep their listings cached | 12 million GETs, and up to 17 million LISTs | $5 to $88 |
+
+That makes $608 to $691 with a year's retention, instead of $538, and misses the target of $500. One GET for each object would save $53, and steps of a month for quiet logs and of 1 GiB for the others about $100 more.
+The rest must come from the collector's daily listing of all objects. None of these suffices alone, and none is built.
 
 ## An outage of the store
 
@@ -198,3 +240,11 @@ The seeded checks of H1 and H3 had accepted a missing range whose first record w
 
 `bench/history` replaces the runs that split segment files, which a manifest no longer allows. On two shared cores it had no miss and a p99 of at most 20 ms. With 28,000 segments on a disk, a restart took 0.44 s and a cold lookup 0.88 s.
 With 256,000 on a tmpfs they took 1.98 s and 5.15 s, so that run failed its limit of 5 s. Each ran once.
+
+## What remains
+
+| Bug | Why it is open |
+|---|---|
+| silent-original | A recovered copy cannot tell an original that has been stopped for a window from a lost one. Keeping that history for good would break the promise that deleted records leave the store |
+| unchecked-drop | A node that returns after its replacement deletes the replica unchecked. A check needs the locations and frames of a log without a replica, and would hold that disk space while the store is down. It would not help if the node never returned: like any evicted record, these then depend on the store |
+| moves-need-store | The alternative is to remove what may be the last intact copy without that check |

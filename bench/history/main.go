@@ -22,18 +22,19 @@ const (
 	// fillRate is the number of appends a second, each of which fills a segment.
 	fillRate = 4000
 	// Each limit is a target of the product.
-	maxRestartTime, maxLookupTime, maxBlockedTime = 2 * time.Second, 5 * time.Second, time.Second
+	maxRestartTime, maxLookupTime, maxBlockedTime = 2 * time.Second, time.Second, time.Second
 	maxP99Milliseconds                            = 50
 	concurrentLookupCount                         = 12
 )
 
 func main() {
-	segmentCount := pflag.Int("segments", 253_000, "segments of the log; 17 TB have 253,000")
+	segmentCount := pflag.Int("segments", 1_000_000, "segments of the log")
+	localCount := pflag.Int("local-segments", 250_000, "least segments that stay on the disk; 17 TB have 250,000")
 	directory := pflag.String("directory", os.TempDir(), "parent of the data directory")
 	port := pflag.Int("port", 7400, "first of three ports")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runChecks(ctx, *directory, *port, *segmentCount)
+	err := runChecks(ctx, *directory, *port, *segmentCount, *localCount)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -41,8 +42,8 @@ func main() {
 	}
 }
 
-func runChecks(ctx context.Context, directory string, port, segmentCount int) error {
-	n, err := createNode(ctx, directory, port)
+func runChecks(ctx context.Context, directory string, port, segmentCount, localCount int) error {
+	n, err := createNode(ctx, directory, port, localCount*segmentStreamBytes)
 	if err != nil {
 		return err
 	}
@@ -53,6 +54,11 @@ func runChecks(ctx context.Context, directory string, port, segmentCount int) er
 	var errs []error
 	for _, check := range []func(context.Context, *node) error{checkRestart, checkAppends, checkLookup, checkConcurrentLookups, checkAppends} {
 		errs = append(errs, check(ctx, n))
+	}
+	actualCount := len(n.listStoreFiles("*.seg"))
+	fmt.Printf("%d local segments\n", actualCount)
+	if actualCount < localCount {
+		errs = append(errs, fmt.Errorf("the node has %d local segments, expected at least %d", actualCount, localCount))
 	}
 	_, err = n.runCommand(ctx, "verify")
 	return errors.Join(append(errs, err)...)
@@ -66,18 +72,19 @@ func fillLogs(ctx context.Context, n *node, segmentCount int) error {
 			return err
 		}
 	}
-	for {
-		actualCount := len(n.listStoreFiles("*.seg"))
-		fmt.Printf("%d segments\n", actualCount)
-		if actualCount >= segmentCount {
-			return nil
-		}
+	for actualCount := 0; actualCount < segmentCount; {
 		duration := time.Duration(min((segmentCount-actualCount)/fillRate+1, 20)) * time.Second
-		_, err := n.runLoad(ctx, "large-", 1, fillRate, duration, "--keys", 1_000_000_000, "--record-bytes", minSegmentBytes, "--deadline", "30s")
+		report, err := n.runLoad(ctx, "large-", 1, fillRate, duration, "--keys", 1_000_000_000, "--record-bytes", minSegmentBytes)
 		if err != nil {
 			return err
 		}
+		actualCount += report.Acknowledged
+		fmt.Printf("%d segments: %+v\n", actualCount, report)
+		if report.Acknowledged < report.Offered {
+			return fmt.Errorf("the appends of the history had %+v, expected no miss", report)
+		}
 	}
+	return nil
 }
 
 func checkLimit(name string, actual, limit time.Duration) error {
@@ -118,8 +125,10 @@ func checkLookup(ctx context.Context, n *node) error {
 	defer cancel()
 	startTime := time.Now()
 	found, err := n.client.LookupKey(ctx, "large-0", []byte("oldest"), 10)
-	limitErr := checkLimit("cold lookup of the oldest key", time.Since(startTime), maxLookupTime)
+	limitErr := errors.Join(checkLimit("cold lookup of the oldest key", time.Since(startTime), maxLookupTime), n.dropPageCache())
+	startTime = time.Now()
 	absent, absentErr := n.client.LookupKey(ctx, "large-0", []byte("absent"), 10)
+	limitErr = errors.Join(limitErr, checkLimit("cold lookup of an absent key", time.Since(startTime), maxLookupTime))
 	if err == nil && (len(found) != 1 || found[0].Offset != 0 || len(absent) > 0) {
 		err = fmt.Errorf("wrong answer: oldest=%v absent=%v", found, absent)
 	}
@@ -136,7 +145,9 @@ func checkConcurrentLookups(ctx context.Context, n *node) error {
 	defer lookups.Wait()
 	for number := range concurrentLookupCount {
 		lookups.Go(func() {
-			_, _ = n.client.LookupKey(lookupContext, "large-0", fmt.Append(nil, "absent-", number), 1) // It may reach its deadline.
+			for lookupContext.Err() == nil {
+				_, _ = n.client.LookupKey(lookupContext, "large-0", fmt.Append(nil, "absent-", number), 1) // It may reach its deadline.
+			}
 		})
 	}
 	time.Sleep(100 * time.Millisecond)

@@ -18,26 +18,31 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-// minSegmentBytes replaces the product's minimum in this build, with which 253,000 segments would take 16 GB.
-const minSegmentBytes = 512
+const (
+	// minSegmentBytes replaces the product's minimum in this build, with which 250,000 segments would take 16 GB.
+	minSegmentBytes = 512
+	// segmentStreamBytes is a little above the size of such a segment with its header and seal, at the end of a million.
+	segmentStreamBytes = 1580
+)
 
 // node is a cluster of one process.
 type node struct {
-	directory string
-	port      int
-	process   *exec.Cmd
-	client    *client.Client
+	directory         string
+	port              int
+	localHistoryBytes int
+	process           *exec.Cmd
+	client            *client.Client
 }
 
-func createNode(ctx context.Context, parent string, port int) (n *node, err error) {
-	n = &node{port: port}
+func createNode(ctx context.Context, parent string, port, localHistoryBytes int) (n *node, err error) {
+	n = &node{port: port, localHistoryBytes: localHistoryBytes}
 	n.directory, err = os.MkdirTemp(parent, "weir-history-")
 	if err != nil {
 		return nil, err
 	}
 	n.client, err = client.New([]string{n.formatAddress(0)})
 	if err == nil {
-		err = n.buildProgram(ctx)
+		err = errors.Join(os.Mkdir(n.getPath("objects"), 0o700), n.buildProgram(ctx))
 	}
 	if err == nil {
 		err = n.start()
@@ -78,7 +83,7 @@ func (n *node) buildProgram(ctx context.Context) error {
 func (n *node) start() error {
 	process := exec.Command(n.getPath("weir"), "serve", "--name", "n1", "--data-dir", n.getPath("data"), "--address", n.formatAddress(0),
 		"--peer-address", n.formatAddress(1), "--http-address", n.formatAddress(2), "--segment-bytes", fmt.Sprint(minSegmentBytes),
-		"--memory-limit", "1GiB", "--object-store", "none")
+		"--object-store", "file://"+n.getPath("objects"), "--local-history-bytes", fmt.Sprint(n.localHistoryBytes))
 	err := process.Start()
 	if err == nil {
 		n.process = process

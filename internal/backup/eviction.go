@@ -150,7 +150,7 @@ func (s *Service) checkIdentity(ctx context.Context) error {
 // GetEvictableByte implements node.ObjectSource.
 func (t *Tiering) GetEvictableByte(log ids.LogID) uint64 {
 	s := t.service.Load()
-	if s == nil || !t.policy.IsEnabled || s.bucket.Load() == nil || time.Now().UnixNano() < t.fillTime.Load() {
+	if s == nil || s.bucket.Load() == nil || time.Now().UnixNano() < t.fillTime.Load() {
 		return 0
 	}
 	local := s.member.Node()

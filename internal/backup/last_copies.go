@@ -50,7 +50,7 @@ func (t *Tiering) ListUncheckedLogs() (logs []ids.LogID) {
 
 func (t *Tiering) listUncheckedReplicas() (unchecked []retiringReplica) {
 	s, local, r := t.service.Load(), t.findNode(), &t.retiring
-	if local == nil || !t.policy.IsEnabled || s.stores.URL == "" {
+	if local == nil || s.stores.URL == "" {
 		return nil
 	}
 	r.mutex.Lock()

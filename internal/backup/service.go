@@ -82,10 +82,8 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
-		if s.tiering.policy.IsEnabled {
-			jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
-			jobs.Go(func() { s.repeatJob(ctx, jobRetirement, pollInterval, s.checkRetiringReplicas) })
-		}
+		jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
+		jobs.Go(func() { s.repeatJob(ctx, jobRetirement, pollInterval, s.checkRetiringReplicas) })
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}

@@ -23,9 +23,8 @@ import (
 
 var errNoObjectStore = errors.New("the node has no object store")
 
-// EvictionPolicy says how much of the uploaded history a node keeps. The zero value keeps all.
+// EvictionPolicy says how much of the uploaded history a node keeps.
 type EvictionPolicy struct {
-	IsEnabled bool
 	// LocalHistoryBytes is negative for the default, which derives from the disk.
 	LocalHistoryBytes int64
 	// SegmentBytes is the size at which the node's logs seal a segment.
@@ -57,7 +56,7 @@ func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
 func (s *Service) ConnectTiering(tiering *Tiering) {
 	s.tiering = tiering
 	// The default limit is far above what waits for a segment object, and so is worth no further request.
-	if tiering.policy.IsEnabled && tiering.policy.LocalHistoryBytes >= 0 {
+	if tiering.policy.LocalHistoryBytes >= 0 {
 		s.progress.segmentLimitBytes = tiering.policy.SegmentBytes
 	}
 	tiering.service.Store(s)

@@ -58,6 +58,8 @@ type Identity struct {
 	TrustsVersion1Directory bool
 }
 
+const localHistoryFlagName = "local-history-bytes"
+
 // Settings holds the settings that the nodes of a cluster can have in common.
 type Settings struct {
 	Zone                   string
@@ -72,7 +74,8 @@ type Settings struct {
 	FaultInjection         bool
 	LogLevel               slog.Level
 	ObjectStore            ObjectStore
-	Eviction               Eviction
+	// LocalHistoryBytes is negative unless it was set.
+	LocalHistoryBytes ByteSize
 	// KafkaAutomaticPartitions is kafka.Config.AutomaticPartitionCount.
 	KafkaAutomaticPartitions int
 }
@@ -130,7 +133,10 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.KafkaAutomaticPartitions, "kafka-auto-create-partitions", 0,
 		"partitions of a topic that a Kafka client creates by using its name (0: none is created)")
 	s.ObjectStore.addFlags(flags)
-	s.Eviction.addFlags(flags)
+	s.LocalHistoryBytes = -1
+	flags.Var(&s.LocalHistoryBytes, localHistoryFlagName,
+		"most uploaded history that the node keeps on its disk (default: half of the space that nothing else uses)")
+	flags.Lookup(localHistoryFlagName).DefValue = ""
 	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
 		"lowest `level` of diagnostic messages: debug, info, warn or error")
 	return flags

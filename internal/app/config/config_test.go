@@ -31,7 +31,7 @@ func TestDefaults(t *testing.T) {
 	require.Equal(t, Settings{
 		BacklogLimitBytes: 64 * MiB, BacklogLimitEntries: 100_000, MemoryLimit: 4 * GiB, MaxAppendBytes: MiB, SegmentBytes: 64 * MiB,
 		LendAfter: 10 * time.Second, RepairAfter: 5 * time.Minute, ShutdownTimeout: 5 * time.Second,
-		ObjectStore: ObjectStore{RestoreWindow: 7 * 24 * time.Hour}, Eviction: Eviction{LocalHistoryBytes: -1},
+		ObjectStore: ObjectStore{RestoreWindow: 7 * 24 * time.Hour}, LocalHistoryBytes: -1,
 	}, settings.Settings)
 }
 

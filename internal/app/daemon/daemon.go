@@ -156,8 +156,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	notices := new(server.LeaderNotices)
 	clusterConfig.Node.OnLeadership = notices.Add
 	tiering := backup.NewTiering(int64(settings.MemoryLimit), backup.EvictionPolicy{
-		IsEnabled: settings.Eviction.IsEnabled, LocalHistoryBytes: int64(settings.Eviction.LocalHistoryBytes),
-		SegmentBytes: uint64(settings.SegmentBytes),
+		LocalHistoryBytes: int64(settings.LocalHistoryBytes), SegmentBytes: uint64(settings.SegmentBytes),
 	})
 	defer tiering.Close()
 	clusterConfig.Node.Objects = tiering

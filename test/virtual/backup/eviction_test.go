@@ -33,7 +33,7 @@ const (
 // runWithEviction lets each node keep localBytes of uploaded history.
 func runWithEviction(t *testing.T, options virtual.Options, localBytes config.ByteSize, test func(*testing.T, *virtual.Cluster)) {
 	options.Configure = func(settings *config.Node) {
-		settings.Eviction = config.Eviction{IsEnabled: true, LocalHistoryBytes: localBytes}
+		settings.LocalHistoryBytes = localBytes
 		settings.RepairAfter, settings.FaultInjection = 20*time.Second, options.NodeCount == 1
 	}
 	runWithBackup(t, options, test)
@@ -43,7 +43,7 @@ func runWithEviction(t *testing.T, options virtual.Options, localBytes config.By
 func restartWithLimit(c *virtual.Cluster, localBytes config.ByteSize) {
 	for _, node := range c.Nodes {
 		node.Stop()
-		node.Settings.Eviction.LocalHistoryBytes = localBytes
+		node.Settings.LocalHistoryBytes = localBytes
 		node.Start()
 	}
 }

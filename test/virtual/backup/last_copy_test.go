@@ -54,7 +54,7 @@ func TestReturningReplicaChecksItsObjectsBeforeItSkipsRecords(t *testing.T) {
 	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
 		node := c.Nodes[2]
 		node.Stop()
-		node.Settings.Eviction.LocalHistoryBytes = keepAllBytes
+		node.Settings.LocalHistoryBytes = keepAllBytes
 		node.Start()
 		c.CreateLogs(3, "log")
 		appendHistory(t, c, "log", 3)
@@ -97,7 +97,7 @@ func TestReturningReplicaChecksAllObjectsOfANewHistory(t *testing.T) {
 	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
 		node, others := c.Nodes[2], c.Nodes[:2]
 		node.Stop()
-		node.Settings.Eviction.LocalHistoryBytes = keepAllBytes
+		node.Settings.LocalHistoryBytes = keepAllBytes
 		node.Start()
 		c.CreateLogs(3, "log")
 		appendHistory(t, c, "log", 4)

@@ -30,13 +30,13 @@ func testRollbackAfterEviction(t *testing.T, localBytes config.ByteSize) {
 		expected := readRecords(t, c, "log")
 		survivor := c.ListOthers(c.FindLeader("log"))[0]
 		survivor.Stop()
-		survivor.Settings.Eviction.LocalHistoryBytes = 0
+		survivor.Settings.LocalHistoryBytes = 0
 		survivor.Start()
 		time.Sleep(time.Minute)
 		path, _ := survivor.FindStoredValue(expected[0].Value)
 		require.Empty(t, path, "the survivor has evicted nothing")
 		survivor.Stop()
-		survivor.Settings.Eviction.LocalHistoryBytes = localBytes
+		survivor.Settings.LocalHistoryBytes = localBytes
 		appendHistory(t, c, "log", 4)
 		time.Sleep(2 * maxLoss)
 		c.ObjectStore.SetFault(storetest.Hang)

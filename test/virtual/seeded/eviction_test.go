@@ -20,10 +20,10 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-// drawEviction gives each node its own limit. Only the seeds with a backup and small segments evict.
-func drawEviction(seed uint64, nodeName string) config.Eviction {
+// drawLocalHistoryBytes gives each node of a seed with small segments its own limit.
+func drawLocalHistoryBytes(seed uint64, nodeName string) config.ByteSize {
 	random := rand.New(rand.NewPCG(seed, uint64(nodeName[len(nodeName)-1])))
-	return config.Eviction{IsEnabled: seed%3 != 0, LocalHistoryBytes: drawElement(random, 0, 0, 0, 128*config.KiB, config.GiB)}
+	return drawElement(random, 0, 0, 0, 128*config.KiB, config.GiB)
 }
 
 // segmentObject is what the name of one says. See docs/storage-format.md.
@@ -91,7 +91,8 @@ func containsOffset(objects []segmentObject, offset uint64) bool {
 // They must not evict them before one has uploaded them again.
 func (s *scenario) loseObject() {
 	log := s.drawLog()
-	if !s.hasEvictions || log.mayTrim() {
+	// With the default limit, a run is too short for a segment object.
+	if !s.hasEvictions || s.Nodes[0].Settings.LocalHistoryBytes < 0 || log.mayTrim() {
 		return
 	}
 	s.restoreHealth()
@@ -105,7 +106,7 @@ func (s *scenario) loseObject() {
 	if isLost {
 		s.logEvent("loses", "object", objects[0].key)
 		s.ObjectStore.SetObject(objects[0].key, nil)
-		replicas[0].Settings.Eviction.LocalHistoryBytes = 0
+		replicas[0].Settings.LocalHistoryBytes = 0
 	}
 	s.restoreHealth()
 	s.WaitUntil("the lost object is replaced", func(context.Context) error {

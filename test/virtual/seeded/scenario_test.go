@@ -56,7 +56,7 @@ func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand, plan *upgr
 	s := &scenario{
 		Cluster: c, t: t, random: random, upgrade: plan, startTime: time.Now().Truncate(time.Hour),
 		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{}, isArchived: map[history.ID]bool{},
-		hasEvictions: c.ObjectStore != nil && c.Nodes[0].Settings.Eviction.IsEnabled,
+		hasEvictions: c.ObjectStore != nil,
 	}
 	for index := range uint32(logCount) {
 		log := &logState{

@@ -172,8 +172,8 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 		if seed%3 != 0 {
 			// Each change of the leader then changes the segment size too.
 			settings.SegmentBytes = 64*config.KiB + config.ByteSize(settings.Name[len(settings.Name)-1])
+			settings.LocalHistoryBytes = drawLocalHistoryBytes(seed, settings.Name)
 		}
-		settings.Eviction = drawEviction(seed, settings.Name)
 		settings.RepairAfter = repairAfter
 		settings.BacklogLimitEntries = backlogLimitEntries
 	}
