@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
@@ -43,6 +42,9 @@ type Settings struct {
 	Zones []string
 	// Arguments are further flags of `weir serve`.
 	Arguments []string
+	// Secure, Kafka and BasePort are those of devcluster.Options.
+	Secure, Kafka bool
+	BasePort      int
 }
 
 type connection struct {
@@ -79,6 +81,7 @@ func (r *Run) StartCluster(settings Settings) {
 	cluster, err := devcluster.Start(r.ctx, devcluster.Options{
 		Binary: r.Binary, Directory: directory, NodeCount: settings.NodeCount, Zones: settings.Zones, OnExit: r.handleExit,
 		NodeArguments: append(append(arguments, settings.Arguments...), r.NodeArguments...),
+		Secure:        settings.Secure, Kafka: settings.Kafka, BasePort: settings.BasePort,
 	})
 	r.CheckError(err, "start the cluster")
 	r.Cluster = cluster
@@ -88,8 +91,26 @@ func (r *Run) StartCluster(settings Settings) {
 		}
 		cluster.Stop()
 	})
+	if settings.Secure {
+		r.loadCredentials()
+	}
 	r.Client = r.NewClient()
 	r.monitor = startMonitor(r)
+}
+
+// DestroyCluster kills all running nodes at once, checks their limits and erases their disks. StartCluster can then start another.
+func (r *Run) DestroyCluster() {
+	for _, node := range r.Cluster.Nodes {
+		r.AllowExit(node)
+		_ = node.Signal(os.Kill) // It fails if the node has exited.
+	}
+	r.monitor.isPaused.Store(true)
+	for _, node := range r.Cluster.Nodes {
+		<-node.Exited()
+		r.EraseDisk(node)
+	}
+	r.checkLimits()
+	clear(r.connections)
 }
 
 func (r *Run) handleExit(node *Node, state *os.ProcessState) {
@@ -120,21 +141,25 @@ func (r *Run) AddNode() *Node {
 
 // NewClient returns a client of the cluster, which is closed when the run ends.
 func (r *Run) NewClient(options ...client.Option) *client.Client {
-	created, err := client.New(r.Cluster.Addresses(), append(options, client.WithCompression(false))...)
+	defaults := append(r.Cluster.ClientOptions(), client.WithCompression(false))
+	created, err := client.New(r.Cluster.Addresses(), append(defaults, options...)...)
 	r.CheckError(err, "create a client")
 	r.AddCleanup(func() { _ = created.Close() })
 	return created
 }
 
 // Dial returns a new gRPC connection to node, on which calls wait for the node to listen.
-func (r *Run) Dial(node *Node) *grpc.ClientConn {
+func (r *Run) Dial(node *Node) *grpc.ClientConn { return r.DialWithToken(node, r.AdminToken) }
+
+// DialWithToken is Dial with the rights of token, in a secure cluster.
+func (r *Run) DialWithToken(node *Node, token string) *grpc.ClientConn {
 	const reconnectDelay = 20 * time.Millisecond
-	conn, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := grpc.NewClient(node.Address, r.newCredentialOptions(token,
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay},
 			MinConnectTimeout: CallTimeout,
 		}),
-		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)))
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)))...)
 	r.CheckError(err, "connect to "+node.Name)
 	r.AddCleanup(func() { _ = conn.Close() })
 	return conn
@@ -168,7 +193,8 @@ func Call[Request, Response any](
 // RunCommand runs the weir binary against the cluster, and returns its combined output.
 func (r *Run) RunCommand(arguments ...string) (string, error) {
 	command := exec.CommandContext(r.ctx, r.Binary, arguments...)
-	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(r.Cluster.Addresses(), ","))
+	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(r.Cluster.Addresses(), ","),
+		"WEIR_CA_CERT="+r.Cluster.AuthorityPath, "WEIR_TOKEN_FILE="+r.Cluster.TokenPath)
 	output, err := command.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
 }

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"maps"
 	"os"
@@ -70,6 +71,9 @@ type Run struct {
 	// Cluster and Client are set by StartCluster.
 	Cluster *devcluster.Cluster
 	Client  *client.Client
+	// TLSConfig and AdminToken are set by StartCluster with Settings.Secure.
+	TLSConfig  *tls.Config
+	AdminToken string
 	// History holds every operation of the run.
 	History history.History
 	// Logs lists the logs that CreateLogs created.

@@ -16,10 +16,11 @@ func init() {
 }
 
 const (
-	randomNodeCount  = 6
+	// RandomNodeCount is the size of the cluster that InjectRandomFaults needs.
+	RandomNodeCount  = 6
 	randomValueBytes = 256
-	// healthTimeout bounds the return to full health after an episode's faults have ended.
-	healthTimeout = 3 * time.Minute
+	// HealthTimeout bounds the return to full health after an episode's faults have ended.
+	HealthTimeout = 3 * time.Minute
 )
 
 // faultKind is one kind of fault on one node.
@@ -47,7 +48,7 @@ type randomSchedule struct {
 func runRandomFaults(r *Run) {
 	r.Note("seed", "%d", r.Seed)
 	r.StartCluster(Settings{
-		NodeCount: randomNodeCount, BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 300, 1000),
+		NodeCount: RandomNodeCount, BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 300, 1000),
 		Arguments: []string{"--repair-after=15s"},
 	})
 	logs := slices.Concat(r.CreateLogs(1, 3), r.CreateLogs(Select(r, 2, 10), 5), r.CreateLogs(Select(r, 7, 39), 3))
@@ -59,29 +60,34 @@ func runRandomFaults(r *Run) {
 		}),
 	}
 	keyedLoad := r.StartKeyedLoad(logs, rate/20)
-	s := &randomSchedule{
-		run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), backups: map[*Node]string{}, counts: map[string]int{},
-	}
-	s.kinds = slices.Concat(s.listProcessFaults(), s.listInjectedFaults(), s.listDiskFaults())
-
-	var singleFaultTimes []time.Duration
-	var slowestRecovery time.Duration
-	for endTime := r.Now() + r.SelectDuration(20*time.Second, 30*time.Minute); r.Now() < endTime; {
-		if onsetTime, faultCount := s.runEpisode(); faultCount == 1 {
-			singleFaultTimes = append(singleFaultTimes, onsetTime)
-		}
-		slowestRecovery = max(slowestRecovery, r.WaitUntilHealthy(healthTimeout))
-	}
+	singleFaultTimes := r.InjectRandomFaults(r.Seed, r.SelectDuration(20*time.Second, 30*time.Minute))
 	r.Sleep(Select(r, time.Second, resumeLimit))
 	r.StopLoads()
-	r.Note("faults", "%v", s.counts)
-	r.Note("slowest return to health", "%.1f s", slowestRecovery.Seconds())
 	r.Note("outcomes", "%s", Summarize(Window{}, loads...).FormatOutcomes())
 	for _, onsetTime := range singleFaultTimes {
 		r.RequireResume(loads[0], onsetTime)
 	}
 	keyedLoad.RequireOriginalOffsets()
-	r.WaitUntilRepaired(healthTimeout)
+	r.WaitUntilRepaired(HealthTimeout)
+}
+
+// InjectRandomFaults runs episodes of overlapping faults for at least duration, on a healthy cluster of RandomNodeCount nodes, and
+// leaves it healthy. It returns the onsets of the episodes with a single fault.
+func (r *Run) InjectRandomFaults(seed uint64, duration time.Duration) (singleFaultTimes []time.Duration) {
+	s := &randomSchedule{
+		run: r, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*Node]string{}, counts: map[string]int{},
+	}
+	s.kinds = slices.Concat(s.listProcessFaults(), s.listInjectedFaults(), s.listDiskFaults())
+	var slowestRecovery time.Duration
+	for endTime := r.Now() + duration; r.Now() < endTime; {
+		if onsetTime, faultCount := s.runEpisode(); faultCount == 1 {
+			singleFaultTimes = append(singleFaultTimes, onsetTime)
+		}
+		slowestRecovery = max(slowestRecovery, r.WaitUntilHealthy(HealthTimeout))
+	}
+	r.Note("faults", "%v", s.counts)
+	r.Note("slowest return to health", "%.1f s", slowestRecovery.Seconds())
+	return singleFaultTimes
 }
 
 // runEpisode starts from a healthy cluster, and ends every fault that it injects.
@@ -94,11 +100,11 @@ func (s *randomSchedule) runEpisode() (onsetTime time.Duration, faultCount int) 
 		s.counts["power loss on all nodes"]++
 		r.CutPower(r.Cluster.Nodes...)
 		r.Restart(r.Cluster.Nodes...)
-		return onsetTime, randomNodeCount
+		return onsetTime, RandomNodeCount
 	}
 	var endFunctions []func()
 	hasLostData := false
-	for _, index := range s.random.Perm(randomNodeCount)[:1+s.random.IntN(3)] {
+	for _, index := range s.random.Perm(RandomNodeCount)[:1+s.random.IntN(3)] {
 		kind := s.drawKind()
 		for kind.losesData && hasLostData {
 			kind = s.drawKind()
@@ -123,7 +129,7 @@ func (s *randomSchedule) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-func (s *randomSchedule) drawNode() *Node { return s.run.Cluster.Nodes[s.random.IntN(randomNodeCount)] }
+func (s *randomSchedule) drawNode() *Node { return s.run.Cluster.Nodes[s.random.IntN(RandomNodeCount)] }
 
 func (s *randomSchedule) drawKind() faultKind {
 	if len(s.queue) == 0 {

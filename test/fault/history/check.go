@@ -125,7 +125,8 @@ type Verdict struct {
 	Examples []string
 }
 
-func (v *Verdict) addViolation(kind Kind, format string, arguments ...any) {
+// AddViolation counts a violation of kind, and describes it if it is among the first.
+func (v *Verdict) AddViolation(kind Kind, format string, arguments ...any) {
 	v.Counts[kind]++
 	if v.Counts[kind] <= maxExamplesPerKind {
 		v.Examples = append(v.Examples, string(kind)+": "+fmt.Sprintf(format, arguments...))
@@ -158,14 +159,14 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 			switch {
 			case !isChecked:
 			case operation.Outcome == Pending:
-				c.addViolation(NoOutcome, "%+v", *operation)
+				c.AddViolation(NoOutcome, "%+v", *operation)
 			case contents.Period.containsAcknowledgement(operation) && operation.Offset >= contents.FirstOffset:
 				c.AcknowledgedCount++
 				if !isStored {
-					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.EndOffset())
+					c.AddViolation(Lost, "%+v, endOffset=%d", *operation, contents.EndOffset())
 				}
 			case !isStored && contents.isUnarchived(writer.getID(uint64(number)), operation):
-				c.addViolation(Lost, "%+v is neither in the recovered log nor in an archive", *operation)
+				c.AddViolation(Lost, "%+v is neither in the recovered log nor in an archive", *operation)
 			}
 		}
 	}
@@ -185,7 +186,7 @@ func (c *checker) findAppend(id ID) *Append {
 func (c *checker) checkRecords(log uint32, contents Contents) {
 	if r := contents.Recovery; r != nil &&
 		!slices.Equal(r.KeptIDs, contents.IDs[:min(len(contents.IDs), len(r.KeptIDs))]) {
-		c.addViolation(Lost, "log=%d lacks records below offset=%d of its recovery", log, len(r.KeptIDs))
+		c.AddViolation(Lost, "log=%d lacks records below offset=%d of its recovery", log, len(r.KeptIDs))
 	}
 	var latestStartTime time.Duration
 	nextNumbers := make([]uint64, len(c.writers))
@@ -193,7 +194,7 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 		offset := contents.GetOffset(index)
 		operation := c.findAppend(id)
 		if operation == nil {
-			c.addViolation(Corrupted, "log=%d offset=%d holds a value that no client sent", log, offset)
+			c.AddViolation(Corrupted, "log=%d offset=%d holds a value that no client sent", log, offset)
 			continue
 		}
 		writerIndex, number := id.split()
@@ -212,7 +213,7 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 			kind = Reordered
 		}
 		if kind != "" {
-			c.addViolation(kind, "log=%d offset=%d holds writer=%d number=%d %+v",
+			c.AddViolation(kind, "log=%d offset=%d holds writer=%d number=%d %+v",
 				log, offset, writerIndex, number, *operation)
 		}
 		c.isStored[writerIndex][number] = true
@@ -259,15 +260,15 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		index := contents.CountRecordsBelow(read.EndOffset)
 		switch {
 		case !contents.isEnd(read.EndOffset) || sentTimes[index] > read.EndTime:
-			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed",
+			c.AddViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed",
 				log, read.StartTime, read.EndOffset)
 		case !read.IsTail && knownTimes[index] < read.StartTime:
-			c.addViolation(StaleRead, "log=%d: the read at %v returned endOffset=%d, but a client knew of more at %v",
+			c.AddViolation(StaleRead, "log=%d: the read at %v returned endOffset=%d, but a client knew of more at %v",
 				log, read.StartTime, read.EndOffset, knownTimes[index])
 		}
 		for _, record := range read.Records {
 			if id, isFound := contents.FindID(record.Offset); record.Offset >= contents.FirstOffset && (!isFound || id != record.ID) {
-				c.addViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold",
+				c.AddViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold",
 					log, read.StartTime, record)
 			}
 		}

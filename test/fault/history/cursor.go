@@ -14,6 +14,8 @@ const (
 	CursorSet CursorCallKind = iota
 	// CursorMaybeSet is an update that timed out.
 	CursorMaybeSet
+	// CursorMaybeSetLater is an update without a fencing token that timed out. It may take effect after later ones.
+	CursorMaybeSetLater
 	// CursorRead is a successful read.
 	CursorRead
 )
@@ -43,7 +45,7 @@ func (h *History) AddCursorCall(log uint32, call CursorCall) {
 func (c *checker) checkCursor(log uint32, period Period, calls []CursorCall) {
 	// known is nil until an update within period is acknowledged.
 	var known *CursorCall
-	var pendingOffsets []uint64
+	var pendingOffsets, unfencedOffsets []uint64
 	for _, call := range calls {
 		switch {
 		case !period.containsCall(call.StartTime, call.EndTime):
@@ -52,10 +54,12 @@ func (c *checker) checkCursor(log uint32, period Period, calls []CursorCall) {
 			pendingOffsets = nil
 		case call.Kind == CursorMaybeSet:
 			pendingOffsets = append(pendingOffsets, call.Offset)
+		case call.Kind == CursorMaybeSetLater:
+			unfencedOffsets = append(unfencedOffsets, call.Offset)
 		case known != nil:
 			c.ReadCount++
-			if call.Offset != known.Offset && !slices.Contains(pendingOffsets, call.Offset) {
-				c.addViolation(WrongCursor,
+			if call.Offset != known.Offset && !slices.Contains(pendingOffsets, call.Offset) && !slices.Contains(unfencedOffsets, call.Offset) {
+				c.AddViolation(WrongCursor,
 					"log=%d: the read at %v returned offset=%d, but it was %d at %v; pendingOffsets=%v",
 					log, call.StartTime, call.Offset, known.Offset, known.EndTime, pendingOffsets)
 			}

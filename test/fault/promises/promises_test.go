@@ -1,0 +1,301 @@
+package promises
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/fault"
+	"github.com/saltmarsh/weir/test/fault/history"
+	"github.com/saltmarsh/weir/test/machine"
+)
+
+var (
+	isFullSize    = flag.Bool("full", false, "run for minutes against SeaweedFS, which needs weed in PATH, and enforce the promised times")
+	seed          = flag.Uint64("seed", 0, "seed of the nodes' faults")
+	faultDuration = flag.Duration("duration", 0, "duration of the faults before the restore (default with -full: 5m); a third of it follows")
+	basePort      = flag.Int("base-port", 0, "first of 56 ports (default: free ones, and 24900 on for SeaweedFS)")
+	keptDirectory = flag.String("keep", "", "directory that keeps the nodes' data and diagnostic logs")
+	plantedDefect = flag.String("plant", "", "with -full, a defect that the check must report: lost-range or forgotten-key")
+)
+
+func TestMain(m *testing.M) { os.Exit(machine.RunExclusive(m.Run)) }
+
+func TestPromises(t *testing.T) {
+	machine.SkipLongTest(t)
+	binary, err := devcluster.BuildBinary(t.Context(), t.TempDir(), listBuildFlags(t)...)
+	require.NoError(t, err)
+	s := &scenario{t: t, store: startStore(t)}
+	failures := fault.Execute(t.Context(), fault.Scenario{Execute: s.execute}, fault.Options{
+		Binary: binary, Directories: []string{cmp.Or(*keptDirectory, t.TempDir())}, KeepData: *keptDirectory != "",
+		IsFullSize: *isFullSize, Duration: *faultDuration, Seed: *seed, Logf: t.Logf,
+	})
+	if *plantedDefect != "" {
+		require.Contains(t, strings.Join(failures, "\n"), expectedReports[*plantedDefect])
+		return
+	}
+	require.Empty(t, failures)
+	t.Run("PlantedInTheTranscript", func(t *testing.T) { checkAlteredTranscripts(t, s.transcript) })
+}
+
+// scenario is the sequence of one run.
+type scenario struct {
+	*workload
+	t     *testing.T
+	store *store
+	// singleFaultTimes has the onsets of the faults through which every log keeps a healthy majority.
+	singleFaultTimes []time.Duration
+}
+
+func (s *scenario) execute(r *fault.Run) {
+	s.startCluster(r, 0)
+	s.workload = &workload{
+		transcript: &transcript{logs: createLogs(r), originMillis: time.Now().UnixMilli()}, clients: newClients(r, r.AdminToken),
+		intervalFactor: fault.Select[time.Duration](r, 2, 1), samples: map[*logSpec][]observation{},
+	}
+	s.start()
+	r.AddCleanup(s.stop)
+	validToken := createToken(r, "valid", 0)
+	invalidTokens := checkTokens(r)
+	duration := r.SelectDuration(10*time.Second, 5*time.Minute)
+	s.injectFaults(r.Seed, duration)
+	s.loseTwoNodes()
+	s.stop()
+	if *plantedDefect == "lost-range" {
+		s.removeEvictedRange()
+	}
+	s.checkTranscript(history.Period{})
+	if *plantedDefect != "" {
+		r.Logs = nil
+		return
+	}
+
+	s.loseAndRestoreCluster()
+	r.Require(newClients(r, validToken).appendToTokenLog(r.Context(), viaGo) == nil, "a restored token appends", "")
+	for _, token := range invalidTokens {
+		checkTokenEnd(r, "a restore revives no token", token, func() {})
+	}
+	s.start()
+	s.injectFaults(r.Seed+1<<32, duration/3)
+	s.stop()
+	s.checkTranscript(history.Period{StartTime: s.restore.endTime})
+	r.Logs = nil // The run's own history is empty.
+}
+
+// startCluster starts the source for clusterIndex 0, and the target of the restore for 1.
+func (s *scenario) startCluster(r *fault.Run, clusterIndex int) {
+	settings := fault.Settings{
+		NodeCount: fault.RandomNodeCount, Zones: []string{"a", "b", "c"}, Secure: true, Kafka: true,
+		BacklogLimitBytes: 2 * fault.MiB, BacklogLimitEntries: 1000, MemoryLimitBytes: 512 * fault.MiB,
+		Arguments: append(s.store.listNodeArguments(), "--segment-bytes=64KiB", "--local-history-bytes=0", "--lend-after=3s", "--repair-after=20s"),
+	}
+	if *basePort != 0 {
+		settings.BasePort = *basePort + storePortCount + clusterIndex*4*fault.RandomNodeCount
+	}
+	r.StartCluster(settings)
+}
+
+// createLogs returns the partitions of groupTopic first.
+func createLogs(r *fault.Run) (logs []*logSpec) {
+	const partitionCount = 3
+	topic := &weirv1.CreateLogsRequest{PartitionCount: partitionCount}
+	for partition := range int32(partitionCount) {
+		logs = append(logs, &logSpec{name: fmt.Sprint(groupTopic, "-", partition), topic: groupTopic, partition: partition})
+		topic.Names = append(topic.Names, logs[partition].name)
+	}
+	r.CreateNamedLogs(topic)
+	for _, log := range []*logSpec{
+		{name: "five"},
+		{name: "protected", settings: &weirv1.LogSettings{Protected: true}},
+		{name: "conditional", isConditional: true},
+		{name: "sized", settings: &weirv1.LogSettings{RetentionBytes: fault.Select[uint64](r, 128, 512) * fault.KiB}},
+		{name: "aged", settings: &weirv1.LogSettings{RetentionMs: fault.Select[uint64](r, 5_000, 30_000)}},
+		{name: "undeleted", isUndeleted: true},
+		{name: "recreated", isRecreated: true},
+	} {
+		log.topic = log.name
+		logs = append(logs, log)
+		request := &weirv1.CreateLogsRequest{Names: []string{log.name}, Settings: log.settings}
+		if log.name == "five" {
+			request.ReplicaCount = 5
+		}
+		r.CreateNamedLogs(request)
+	}
+	r.CreateNamedLogs(&weirv1.CreateLogsRequest{Names: []string{tokenLog}})
+	for index, log := range logs {
+		log.index = uint32(index)
+	}
+	return logs
+}
+
+func (s *scenario) injectFaults(seed uint64, duration time.Duration) {
+	r := s.run
+	r.WaitUntilHealthy(fault.HealthTimeout)
+	stopOperator := s.startOperator(s.store.proxy)
+	s.singleFaultTimes = append(s.singleFaultTimes, r.InjectRandomFaults(seed, duration)...)
+	stopOperator()
+	r.Sleep(fault.Select(r, time.Second, resumeLimit))
+	r.WaitUntilHealthy(fault.HealthTimeout)
+}
+
+// loseTwoNodes kills a node, and one of another zone once every log has a spare again.
+func (s *scenario) loseTwoNodes() {
+	r := s.run
+	first := r.Cluster.Nodes[r.Seed%fault.RandomNodeCount]
+	second := r.Cluster.Nodes[(r.Seed+1)%fault.RandomNodeCount]
+	lossTime := r.Now()
+	r.Kill(first)
+	r.WaitUntil(fault.HealthTimeout, "every log has a spare", func() error {
+		status, err := fault.Call(r, r.Client.Admin().GetStatus, &weirv1.GetStatusRequest{})
+		if err == nil && status.NoSpareLogCount+status.UnavailableLogCount > 0 {
+			err = fmt.Errorf("problems=%v", status.Problems)
+		}
+		return err
+	})
+	spareTime := r.Now()
+	r.ExpectAtFullSize(spareTime-lossTime <= 30*time.Second, "every log has a spare within 30 s", "%v", spareTime-lossTime)
+	r.Kill(second)
+	s.singleFaultTimes = append(s.singleFaultTimes, lossTime, spareTime)
+	r.Sleep(fault.Select(r, 2*time.Second, 2*resumeLimit))
+	r.Restart(first, second)
+	r.WaitUntilHealthy(fault.HealthTimeout)
+}
+
+func (s *scenario) describeLog(log *logSpec) *weirv1.DescribeLogResponse {
+	description, err := fault.Call(s.run, s.run.Client.Admin().DescribeLog, &weirv1.DescribeLogRequest{Name: log.name})
+	s.run.CheckError(err, "describe "+log.name)
+	return description
+}
+
+// loseAndRestoreCluster destroys the cluster under load, shortly after the loss of one node.
+func (s *scenario) loseAndRestoreCluster() {
+	r := s.run
+	restored := &restore{uploadedTime: r.Now(), uploadedOffsets: map[uint32]uint64{}, nextOffsets: map[uint32]uint64{}}
+	endOffsets := map[*logSpec]uint64{}
+	for _, log := range s.logs {
+		endOffsets[log] = s.describeLog(log).NextOffset
+	}
+	s.start()
+	r.Sleep(fault.Select(r, 0, 15*time.Second))
+	for _, log := range s.logs {
+		r.WaitUntil(fault.HealthTimeout, "a new record of "+log.name+" is uploaded", func() error {
+			uploadedOffset := s.describeLog(log).UploadedOffset
+			restored.uploadedOffsets[log.index] = uploadedOffset
+			if uploadedOffset <= endOffsets[log] {
+				return fmt.Errorf("uploadedOffset=%d", uploadedOffset)
+			}
+			return nil
+		})
+	}
+	r.Kill(drawElement(r.Cluster.Nodes))
+	r.Sleep(time.Duration(r.Seed%8) * time.Second)
+	restored.lossTime = r.Now()
+	r.DestroyCluster()
+	s.stop()
+
+	s.startCluster(r, 1)
+	response, err := r.Client.Admin().Restore(r.Context(), &weirv1.RestoreRequest{ObjectStore: s.store.url, Confirm: true})
+	r.CheckError(err, "restore the cluster")
+	restored.endTime = r.Now()
+	r.Require(response.Restored && response.FailureCount == 0, "the restore succeeds", "%d logs, warnings=%q", response.LogCount, response.Warnings)
+	s.clients = newClients(r, r.AdminToken)
+	s.restore = restored
+	for _, log := range s.logs {
+		index := slices.IndexFunc(response.Logs, func(other *weirv1.BackupLog) bool { return other.Name == log.name })
+		if index < 0 {
+			r.Fatalf("the restore lacks log=%s", log.name)
+		}
+		nextOffset := response.Logs[index].NextOffset
+		restored.nextOffsets[log.index] = nextOffset
+		// Consumers come back with the offsets of lost records, and then continue with those that remain.
+		samples := s.samples[log]
+		for len(samples) > 0 && samples[len(samples)-1].offset >= nextOffset {
+			s.readPage(log, &weirv1.ReadRequest{From: new(samples[len(samples)-1].offset + 1)}, callTimeout)
+			samples = samples[:len(samples)-1]
+		}
+		s.samples[log] = samples
+		r.WaitUntil(fault.CallTimeout, "the cursor is read", func() error {
+			if !s.readCursor(log, viaGo) {
+				return fmt.Errorf("log=%s", log.name)
+			}
+			return nil
+		})
+	}
+}
+
+// checkTranscript reads all logs, and checks all calls so far. The workload must have stopped.
+func (s *scenario) checkTranscript(period history.Period) {
+	r := s.run
+	s.readAllRecords()
+	c := checkCalls(s.logs, s.calls)
+	verdict := s.history.Check(c.listContents(period))
+	for _, checked := range []history.Verdict{verdict, c.Verdict} {
+		r.Require(len(checked.Counts) == 0, "the transcript keeps the promises", "%v\n%s", checked.Counts, strings.Join(checked.Examples, "\n"))
+	}
+	r.Note("checked for order and durability", "%d acknowledged records, %d reads", verdict.AcknowledgedCount, verdict.ReadCount)
+	for _, name := range slices.Sorted(maps.Keys(c.checkedCounts)) {
+		r.Note("checked "+name, "%v", c.checkedCounts[name])
+	}
+	s.checkResumeTimes()
+	if s.restore != nil {
+		loss, recordCount := c.measureRestoreLoss()
+		r.ExpectAtFullSize(loss <= 10*time.Second, "a lost cluster loses at most 10 s", "%v, %d records", loss, recordCount)
+	}
+	evictedCount, recordCount := s.countEvictedRecords(s.logs[0])
+	r.ExpectAtFullSize(evictedCount > 0, "every replica has evicted records", "%d of %d in %s", evictedCount, recordCount, s.logs[0].name)
+	if *plantedDefect != "" {
+		return
+	}
+	r.WaitUntilRepaired(fault.HealthTimeout)
+	r.WaitUntil(fault.HealthTimeout, "weir backup verify succeeds", func() error {
+		if output, err := r.RunCommand("backup", "verify"); err != nil {
+			r.Note("weir backup verify", "%s", output)
+			r.Sleep(5 * time.Second)
+			return err
+		}
+		return nil
+	})
+}
+
+// countEvictedRecords returns the lowest count among the replicas of log, and the number of its records that were read.
+func (s *scenario) countEvictedRecords(log *logSpec) (evictedCount uint64, recordCount int) {
+	evictedCount = math.MaxUint64
+	for _, replica := range s.describeLog(log).Replicas {
+		evictedCount = min(evictedCount, replica.EvictedOffsetCount)
+	}
+	return evictedCount, len(s.samples[log])
+}
+
+const resumeLimit = 5 * time.Second
+
+// checkResumeTimes checks that each log that is never deleted acknowledges a new append soon after each single fault.
+func (s *scenario) checkResumeTimes() {
+	var slowest time.Duration
+	var slowestCall call
+	for _, onsetTime := range s.singleFaultTimes {
+		resumed := map[*logSpec]bool{}
+		for _, attempt := range s.appends {
+			if attempt.failure != nil || attempt.startTime < onsetTime || resumed[attempt.log] || attempt.log.isUndeleted || attempt.log.isRecreated {
+				continue
+			}
+			resumed[attempt.log] = true
+			if attempt.endTime-onsetTime > slowest {
+				slowest = attempt.endTime - onsetTime
+				slowestCall = attempt.call
+			}
+		}
+	}
+	s.run.ExpectAtFullSize(slowest <= resumeLimit, "appends resume within 5 s (P5)", "%v after the worst of %d faults: %s",
+		slowest, len(s.singleFaultTimes), slowestCall.describe())
+}
