@@ -178,62 +178,6 @@ func (s *scenario) describeLog(log *logSpec) *weirv1.DescribeLogResponse {
 	return description
 }
 
-// loseAndRestoreCluster destroys the cluster under load, shortly after the loss of one node.
-func (s *scenario) loseAndRestoreCluster() {
-	r := s.run
-	restored := &restore{uploadedTime: r.Now(), uploadedOffsets: map[uint32]uint64{}, nextOffsets: map[uint32]uint64{}}
-	endOffsets := map[*logSpec]uint64{}
-	for _, log := range s.logs {
-		endOffsets[log] = s.describeLog(log).NextOffset
-	}
-	s.start()
-	r.Sleep(fault.Select(r, 0, 15*time.Second))
-	for _, log := range s.logs {
-		r.WaitUntil(fault.HealthTimeout, "a new record of "+log.name+" is uploaded", func() error {
-			uploadedOffset := s.describeLog(log).UploadedOffset
-			restored.uploadedOffsets[log.index] = uploadedOffset
-			if uploadedOffset <= endOffsets[log] {
-				return fmt.Errorf("uploadedOffset=%d", uploadedOffset)
-			}
-			return nil
-		})
-	}
-	r.Kill(drawElement(r.Cluster.Nodes))
-	r.Sleep(time.Duration(r.Seed%8) * time.Second)
-	restored.lossTime = r.Now()
-	r.DestroyCluster()
-	s.stop()
-
-	s.startCluster(r, 1)
-	response, err := r.Client.Admin().Restore(r.Context(), &weirv1.RestoreRequest{ObjectStore: s.store.url, Confirm: true})
-	r.CheckError(err, "restore the cluster")
-	restored.endTime = r.Now()
-	r.Require(response.Restored && response.FailureCount == 0, "the restore succeeds", "%d logs, warnings=%q", response.LogCount, response.Warnings)
-	s.clients = newClients(r, r.AdminToken)
-	s.restore = restored
-	for _, log := range s.logs {
-		index := slices.IndexFunc(response.Logs, func(other *weirv1.BackupLog) bool { return other.Name == log.name })
-		if index < 0 {
-			r.Fatalf("the restore lacks log=%s", log.name)
-		}
-		nextOffset := response.Logs[index].NextOffset
-		restored.nextOffsets[log.index] = nextOffset
-		// Consumers come back with the offsets of lost records, and then continue with those that remain.
-		samples := s.samples[log]
-		for len(samples) > 0 && samples[len(samples)-1].offset >= nextOffset {
-			s.readPage(log, &weirv1.ReadRequest{From: new(samples[len(samples)-1].offset + 1)}, callTimeout)
-			samples = samples[:len(samples)-1]
-		}
-		s.samples[log] = samples
-		r.WaitUntil(fault.CallTimeout, "the cursor is read", func() error {
-			if !s.readCursor(log, viaGo) {
-				return fmt.Errorf("log=%s", log.name)
-			}
-			return nil
-		})
-	}
-}
-
 // checkTranscript reads all logs, and checks all calls so far. The workload must have stopped.
 func (s *scenario) checkTranscript(period history.Period) {
 	r := s.run
@@ -256,6 +200,9 @@ func (s *scenario) checkTranscript(period history.Period) {
 	r.ExpectAtFullSize(evictedCount > 0, "every replica has evicted records", "%d of %d in %s", evictedCount, recordCount, s.logs[0].name)
 	if *plantedDefect != "" {
 		return
+	}
+	if s.restore == nil {
+		s.checkRestoreToTime(c)
 	}
 	r.WaitUntilRepaired(fault.HealthTimeout)
 	r.WaitUntil(fault.HealthTimeout, "weir backup verify succeeds", func() error {
