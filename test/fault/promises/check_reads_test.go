@@ -151,7 +151,7 @@ func (c *checker) checkRemoval(checked call, firstOffset, endOffset uint64) {
 	isAllowed := false
 	if limitMillis := log.settings.GetRetentionMs(); limitMillis > 0 {
 		removed := c.findPredecessor(checked, firstOffset)
-		isAllowed = removed == nil || checked.endTime-c.batches[removed.id].operations[0].StartTime >= time.Duration(limitMillis)*time.Millisecond
+		isAllowed = removed == nil || checked.endTime-c.getSendTime(removed) >= time.Duration(limitMillis)*time.Millisecond
 	}
 	if limitBytes := log.settings.GetRetentionBytes(); limitBytes > 0 {
 		// The last removed batch counts too.

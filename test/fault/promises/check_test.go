@@ -94,12 +94,27 @@ func (c *checker) isSkippedByRestore(log *logSpec, offset uint64) bool {
 
 // isNextOffset reports whether the record at offset is the first from position on, for the call checked.
 func (c *checker) isNextOffset(checked call, position, offset uint64) bool {
-	if !c.isAfterRestore(checked) || position != c.restore.nextOffsets[checked.log.index] {
-		return offset == position
+	facts := c.facts[checked.log.index]
+	isNextKnown := func(lowerBound uint64) bool {
+		index, _ := slices.BinarySearch(facts.offsets, lowerBound)
+		return index < len(facts.offsets) && facts.offsets[index] == offset
 	}
-	offsets := c.facts[checked.log.index].offsets
-	index, _ := slices.BinarySearch(offsets, position+minRestoreGap)
-	return index < len(offsets) && offsets[index] == offset
+	if c.isAfterRestore(checked) && position == c.restore.nextOffsets[checked.log.index] {
+		return isNextKnown(position + minRestoreGap)
+	}
+	if offset == position {
+		return true
+	}
+	// An undelete skips as many offsets as a replica had uncommitted records.
+	predecessor := facts.byOffset[position-1]
+	return checked.log.isUndeleted && predecessor != nil && isNextKnown(position) && slices.ContainsFunc(c.absences, func(absent absence) bool {
+		return absent.deletion.log == checked.log && c.getSendTime(predecessor) < absent.deletion.endTime &&
+			facts.byOffset[offset].knownTime > absent.creation.startTime
+	})
+}
+
+func (c *checker) getSendTime(record *fact) time.Duration {
+	return c.batches[record.id].operations[0].StartTime
 }
 
 func (c *checker) collectFacts() {
@@ -241,7 +256,9 @@ func (c *checker) checkGroup() {
 			if commit.isFetch || commit.log != fetch.log {
 				continue
 			}
-			isCommitted = isCommitted || (commit.offset == fetch.offset && commit.startTime < fetch.endTime)
+			// The end of the records before a gap is returned as the offset after it.
+			isEqual := commit.offset == fetch.offset || c.isNextOffset(fetch.call, commit.offset, fetch.offset)
+			isCommitted = isCommitted || (isEqual && commit.startTime < fetch.endTime)
 			mayBeLost := c.isAfterRestore(fetch.call) && !c.isAfterRestore(commit.call) && commit.endTime > c.restore.uploadedTime
 			if commit.failure == nil && commit.endTime < fetch.startTime && commit.offset > fetch.offset && !mayBeLost {
 				c.AddViolation(wrongGroup, "offset=%d, but %d was committed at %v: %s", fetch.offset, commit.offset, commit.endTime, fetch.describe())
