@@ -157,6 +157,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Review before the first release](release-review.md)
 - [Last reading before the first release](release-reading.md)
 - [The final check](final-check.md)
+- [The independent check of v0.4.0](independent-check.md)
 - [Package splits and packed statements](layout.md)
 - [Shortening the manual](manual.md)
 
