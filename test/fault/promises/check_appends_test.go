@@ -32,7 +32,7 @@ func (c *checker) checkAppends() {
 		}
 		key := attempt.batch.key
 		original, isKnown := originals[key]
-		if isKnown && !(c.isAfterRestore(attempt.call) && c.isSkippedByRestore(attempt.log, original.offset)) {
+		if isKnown && !c.isLostBefore(attempt.call, original.offset) {
 			c.checkRepeat(attempt, original)
 		} else if key != "" && attempt.failure == nil {
 			originals[key] = attempt

@@ -42,7 +42,7 @@ func (c *checker) checkReads() {
 func (c *checker) checkReadFailure(read readCall) {
 	switch read.failure.Code {
 	case weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE:
-		if c.isAfterRestore(read.call) && c.isSkippedByRestore(read.log, read.from-1) {
+		if c.isLostBefore(read.call, read.from-1) {
 			c.countCheck("refused offsets of lost records", read.call, 1)
 		} else if read.from < read.failure.FirstOffset {
 			c.checkRemoval(read.call, read.failure.FirstOffset, read.failure.NextOffset)
@@ -101,7 +101,7 @@ func (c *checker) checkSeek(read readCall) {
 func (c *checker) checkKafkaSeek(read readCall) {
 	facts := c.facts[read.log.index]
 	index := slices.IndexFunc(facts.offsets, func(offset uint64) bool {
-		return facts.byOffset[offset].eventMillis >= read.seekTime && !(c.isAfterRestore(read.call) && c.isSkippedByRestore(read.log, offset))
+		return facts.byOffset[offset].eventMillis >= read.seekTime && !c.isLostBefore(read.call, offset)
 	})
 	if index < 0 {
 		return
@@ -122,7 +122,7 @@ func (c *checker) checkLookup(read readCall, removedEnd uint64) {
 		index, _ := slices.BinarySearch(offsets, max(lowerBound, removedEnd))
 		for ; index < len(offsets) && offsets[index] < upperBound && !read.log.isRecreated; index++ {
 			offset := offsets[index]
-			if facts.byOffset[offset].knownTime < read.startTime && !(c.isAfterRestore(read.call) && c.isSkippedByRestore(read.log, offset)) {
+			if facts.byOffset[offset].knownTime < read.startTime && !c.isLostBefore(read.call, offset) {
 				c.AddViolation(wrongLookup, "key=%s before=%d omits offset=%d: %s", read.key, read.from, offset, read.describe())
 				return
 			}

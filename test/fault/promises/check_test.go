@@ -92,6 +92,11 @@ func (c *checker) isSkippedByRestore(log *logSpec, offset uint64) bool {
 	return c.restore != nil && offset >= c.restore.nextOffsets[log.index] && offset < c.restore.nextOffsets[log.index]+minRestoreGap
 }
 
+// isLostBefore reports whether a restore before the call checked has skipped offset.
+func (c *checker) isLostBefore(checked call, offset uint64) bool {
+	return c.isAfterRestore(checked) && c.isSkippedByRestore(checked.log, offset)
+}
+
 // isNextOffset reports whether the record at offset is the first from position on, for the call checked.
 func (c *checker) isNextOffset(checked call, position, offset uint64) bool {
 	facts := c.facts[checked.log.index]
@@ -150,7 +155,7 @@ func (c *checker) addFact(source call, record observation, isRead bool) {
 		c.AddViolation(history.Corrupted, "offset=%d differs from every record that was sent: %s", record.offset, source.describe())
 		return
 	}
-	if c.isAfterRestore(source) && c.isSkippedByRestore(source.log, record.offset) {
+	if c.isLostBefore(source, record.offset) {
 		c.AddViolation(reusedOffset, "offset=%d belongs to the lost cluster: %s", record.offset, source.describe())
 	}
 	byOffset := c.facts[source.log.index].byOffset

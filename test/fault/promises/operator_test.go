@@ -81,7 +81,8 @@ func (w *workload) deleteAndRevive(log *logSpec) {
 	var logID uint64
 	w.repeatUntil(log, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, func(ctx context.Context) error {
 		description, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.name})
-		if logID = description.GetId(); description.GetCatalogUnconfirmed() {
+		logID = description.GetId()
+		if description.GetCatalogUnconfirmed() {
 			return context.DeadlineExceeded
 		}
 		return err

@@ -66,7 +66,6 @@ func (s *scenario) loseAndRestoreCluster() {
 	}
 }
 
-
 // checkRestoreToTime copies a log as it was at the time of a record, which must give exactly the records up to that time.
 func (s *scenario) checkRestoreToTime(c *checker) {
 	r := s.run
