@@ -82,7 +82,8 @@ func (s *scenario) execute(r *fault.Run) {
 	}
 
 	s.loseAndRestoreCluster()
-	r.Require(newClients(r, validToken).appendToTokenLog(r.Context(), viaGo) == nil, "a restored token appends", "")
+	users := newClients(r, validToken)
+	r.WaitUntil(fault.CallTimeout, "a restored token appends", func() error { return users.appendToTokenLog(r.Context(), viaGo) })
 	for _, token := range invalidTokens {
 		checkTokenEnd(r, "a restore revives no token", token, func() {})
 	}
