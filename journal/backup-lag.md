@@ -16,7 +16,7 @@ It takes up to 1/32 of the memory limit from the entry cache, out of what the re
 | A larger minimum share for these reads | They would take 3,300 operations a round from the group commits of a disk that is already busy |
 | Keep the pages of the write buffer | They are masked, and waste 4 KiB for each log |
 | A share of its own | The shares had 1/256 of the limit left |
-| Shorter rounds | A round was slow because of its logs, not its bytes |
+| Shorter rounds at all times | A round was slow because of its logs, not its bytes |
 
 ## Measurements
 
@@ -31,4 +31,25 @@ In the run with 26 s the machine was so loaded that 8% of the appends failed, an
 
 In virtual time, 200 logs on a disk with 50 operations a second reach 20 to 28 s within 30 s, against 5.3 to 6.0 s. With six times the cache in each round, they reach 37 to 52 s.
 
-A new leader has kept nothing, so its first round still reads each log. With a node killed at 15,000 appends/s, the oldest record was 6 s old in one run. Keeping the frames on followers too would triple the copies and the memory.
+## Once the frames have left the memory
+
+The 26 s returned at twice the rate that the nodes could take, with 6 of 10 stacks in the disk scheduler or a read. The guess was the overload. But SeaweedFS takes no write for its first 15 s, and the load had begun by then. With a ready store the same
+overload reached 8.3 s, and 7.9 s after the changes below. So the fault is that a node does not recover: a round that reads the disk is slow, and the memory overflows again meanwhile.
+
+| Change | Alone |
+|---|---|
+| A round begins early once half of the memory is new | Six times the cache in 5 s: under 6 s, against 41 to 52 s without this change. By default that begins at 13 MB/s on a node, and a log of that rate may then be uploaded twice, which was not measured |
+| A leader keeps frames from its election on, and before the check of the store. A round used to enable that | The first round after that start found all of 3,600 logs in memory, instead of none |
+| A round first uploads the logs that are in memory, and reads the others in turns until the next is due | Those logs meet the 10 s beside the others, and failed to before. 200 logs on the slow disk catch up in 40 s instead of 50 |
+
+| 30,000 appends/s as above for 30 s, from the start of SeaweedFS on; alternating, load average 70, no steal | Oldest pending record | At the end of the load | Missed appends |
+|---|---|---|---|
+| Before | 29, 29, 30 s | 29, 29, 30 s | 0.4%, 0.02%, 16% |
+| After | 21, 21, 17 s, most of it the store's start | 6.5, 3.7, 6.7 s | None, 0.01%, 2.2% |
+
+## Left
+
+A new leader has kept nothing, so its first round reads each log. With a node killed at 15,000 appends/s, the oldest record was 6 s old in one run. On disks with 50 operations a second it is 15 to 18 s.
+Keeping the frames on followers too would triple the copies and the memory. A larger share of the disk would cost appends after each outage of the store. On a disk that refuses most of its load, the uploads catch up only once that ends.
+
+A round compresses and uploads one object at a time, at about 16 MB/s on overloaded cores. One of 60 nodes, with 47% CPU steal, reached 29 s before these changes.

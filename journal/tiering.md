@@ -187,7 +187,7 @@ Those uploads took effect but failed for the leader, which then uploaded a longe
 
 The same run with both had 1,000 keyed appends/s of 1 KiB, and a proxy that let abandoned requests take effect: 42 of 409, 1,230 of 503 and 627 lost responses in 12,865 requests. None of 440,000 appends missed, with a p99 of 21 ms and no CPU steal.
 All were read back, and both verifications passed. Each node held 490 MB at the end of the outage, and evicted it. **The 211 segment objects had no gap and no overlap**, and no tail object was left. Three probes had not reached their day,
-and 11 of 188 key objects overlapped another, with which they expire.
+and 11 of 188 key objects overlapped another, with which they expire. A leader now repeats a key object too, unless it has several parts; that was tested only in virtual time.
 
 ## Lost and damaged objects
 

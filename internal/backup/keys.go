@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/restore"
@@ -16,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -27,11 +29,18 @@ type keyUploader struct {
 	*Service
 	// uploaded has how far this node's key objects reach, until the log has committed that.
 	uploaded map[ids.LogID]sequencer.KeyUpload
+	// failed has the uploads whose result is unknown. They are repeated, because a longer one would make them redundant.
+	failed map[ids.LogID]keyAttempt
+}
+
+type keyAttempt struct {
+	sequencer.KeyUpload
+	nameNonce uint32
 }
 
 // newKeyUploader returns a job that writes the key objects that are due.
 func (s *Service) newKeyUploader() func(context.Context, *bucket.Bucket) error {
-	return (&keyUploader{Service: s, uploaded: map[ids.LogID]sequencer.KeyUpload{}}).uploadDueKeys
+	return (&keyUploader{Service: s, uploaded: map[ids.LogID]sequencer.KeyUpload{}, failed: map[ids.LogID]keyAttempt{}}).uploadDueKeys
 }
 
 // uploadDueKeys ends early only after a failure of the object store.
@@ -44,6 +53,10 @@ func (u *keyUploader) uploadDueKeys(ctx context.Context, target *bucket.Bucket) 
 	maps.DeleteFunc(u.uploaded, func(log ids.LogID, uploaded sequencer.KeyUpload) bool {
 		due := led[log].keyUpload
 		return due.HistoryNonce != uploaded.HistoryNonce || due.Start < uploaded.Start || due.Start >= uploaded.End
+	})
+	maps.DeleteFunc(u.failed, func(log ids.LogID, failed keyAttempt) bool {
+		due := led[log].keyUpload
+		return due.HistoryNonce != failed.HistoryNonce || due.Start != failed.Start
 	})
 	for log, state := range led {
 		if uploaded, found := u.uploaded[log]; found {
@@ -66,6 +79,11 @@ func (u *keyUploader) uploadKeys(
 	due := state.keyUpload
 	history := bucket.History{Generation: raft.GetTermGeneration(state.term), Nonce: due.HistoryNonce}
 	remaining := keyindex.Range{Start: due.Start, End: due.End}
+	nameNonce := rand.Uint32()
+	if failed, found := u.failed[log]; found {
+		remaining.End, nameNonce = failed.End, failed.nameNonce
+		delete(u.failed, log)
+	}
 	putKeys := func(offsets keyindex.Range, keys keyindex.KeySequence) error {
 		var scanErr error
 		err := target.PutKeys(ctx, log, history, offsets, func(yield func(sequencer.Key, error) bool) {
@@ -73,13 +91,16 @@ func (u *keyUploader) uploadKeys(
 				scanErr = err
 				return yield(key, err)
 			})
-		}, int(u.budgetBytes/keyObjectDivisor))
+		}, int(u.budgetBytes/keyObjectDivisor), nameNonce)
 		if err == nil {
 			remaining.Start = offsets.End
 			u.uploaded[log] = sequencer.KeyUpload{HistoryNonce: due.HistoryNonce, Start: due.Start, End: offsets.End}
 			local.RecordUploads(log, due.HistoryNonce, sequencer.Uploads{KeyOffset: offsets.End})
 		} else if scanErr == nil {
 			storeErr = err
+		}
+		if errors.Is(storeErr, objectstore.ErrUnknown) {
+			u.failed[log] = keyAttempt{sequencer.KeyUpload{HistoryNonce: due.HistoryNonce, Start: offsets.Start, End: offsets.End}, nameNonce}
 		}
 		return err
 	}

@@ -39,7 +39,6 @@ func (s *Service) restoreReplicas(ctx context.Context) {
 		if local == nil || (state == finishedState && local == finishedNode) {
 			continue
 		}
-		local.SetKeyBackup(s)
 		empty, isFinished := s.listEmptyReplicas(local, state)
 		if isFinished {
 			finishedState, finishedNode = state, local

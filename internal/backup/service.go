@@ -44,8 +44,9 @@ type Service struct {
 	isProbed bool
 	progress progressTable
 	tiering  *Tiering
-	// segmentRequests wakes the goroutines that upload segment objects.
+	// segmentRequests wakes the goroutines that upload segment objects, and tailRequests the one for tail objects.
 	segmentRequests chan struct{}
+	tailRequests    chan struct{}
 	failures        failureTable
 	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
@@ -62,19 +63,20 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 	return &Service{
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
-		failures: failureTable{logger: logger}, origins: newOriginTable(),
+		failures: failureTable{logger: logger}, origins: newOriginTable(), tailRequests: make(chan struct{}, 1),
 	}
 }
 
 // Run uploads and restores until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
+	jobs.Go(func() { s.connectNode(ctx) })
 	jobs.Go(func() { s.restoreReplicas(ctx) })
 	jobs.Go(func() { s.sampleStatus(ctx) })
 	jobs.Go(func() { s.finishClosingLogs(ctx) })
 	if s.stores.URL != "" {
 		jobs.Go(func() { s.watchStore(ctx) })
-		jobs.Go(func() { s.repeatJob(ctx, jobTails, tailInterval, s.newTailUploader()) })
+		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests, s.newTailUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })
@@ -95,14 +97,39 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// connectNode gives each node of the process its callbacks. It does not wait for the check of the store, after which the first round
+// would have to read all frames from the disk.
+func (s *Service) connectNode(ctx context.Context) {
+	for delay := time.Duration(0); timer.Wait(ctx, delay); delay = pollInterval {
+		if local := s.member.Node(); local != nil {
+			local.SetKeyBackup(s)
+			if s.stores.URL != "" {
+				local.KeepFrames(s.requestTails)
+			}
+		}
+	}
+}
+
 // repeatJob starts run every interval, while the store is usable.
 func (s *Service) repeatJob(ctx context.Context, kind job, interval time.Duration, run func(context.Context, *bucket.Bucket) error) {
-	for delay := time.Duration(0); timer.Wait(ctx, delay); {
-		delay = pollInterval
+	s.repeatJobOnRequest(ctx, kind, interval, nil, run)
+}
+
+// repeatJobOnRequest is repeatJob, but an element of requests ends the interval early.
+func (s *Service) repeatJobOnRequest(
+	ctx context.Context, kind job, interval time.Duration, requests <-chan struct{}, run func(context.Context, *bucket.Bucket) error,
+) {
+	for ctx.Err() == nil {
+		delay := pollInterval
 		if target := s.bucket.Load(); target != nil {
 			startTime := time.Now()
 			s.failures.recordResult(ctx, kind, run(ctx, target))
 			delay = interval - time.Since(startTime)
+		}
+		select {
+		case <-time.After(delay):
+		case <-requests:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -14,8 +15,8 @@ import (
 // tailUploader is the state of one goroutine.
 type tailUploader struct {
 	*Service
-	// led has the logs of the last round, which keep their new frames in memory.
-	led map[ids.LogID]ledLog
+	// lastReadLog is the last whose frames a round has read from the disk. The next round continues after it.
+	lastReadLog ids.LogID
 }
 
 // tailRound uploads what the led logs have applied since the last round, usually as one object.
@@ -25,6 +26,8 @@ type tailRound struct {
 	target *bucket.Bucket
 	// ranges describes the content of the copier's object.
 	ranges []tailRange
+	// unkeptLogs have new frames that are not in memory, in the order of their IDs.
+	unkeptLogs []ids.LogID
 	// logErr is the first failure that has concerned only one log.
 	logErr error
 }
@@ -39,39 +42,63 @@ func (s *Service) newTailUploader() func(context.Context, *bucket.Bucket) error 
 	return (&tailUploader{Service: s}).uploadTails
 }
 
+// requestTails starts the next round early. It does not block.
+func (s *Service) requestTails() {
+	select {
+	case s.tailRequests <- struct{}{}:
+	default:
+	}
+}
+
 func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) error {
-	local := u.member.Node()
+	local, startTime := u.member.Node(), time.Now()
 	if local == nil {
 		return nil
 	}
 	defer u.requestSegments()
-	led := u.listLedLogs(local)
-	for log := range u.led {
-		if _, isLed := led[log]; !isLed {
-			local.ReleaseFrames(log)
-		}
+	local.StartUploadRound()
+	select {
+	case <-u.tailRequests:
+	default:
 	}
-	u.led = led
+	led := u.listLedLogs(local)
 	u.progress.keepOnly(led)
 	// The round adds the logs that are new to the table.
 	defer u.progress.setRetentions(led)
 	round := &tailRound{tailUploader: u, frameCopier: u.newFrameCopier(local), target: target}
 	for _, log := range slices.Sorted(maps.Keys(led)) {
-		progress := u.progress.getProgress(log)
-		if progress.settledIndex == led[log].appliedIndex {
+		if u.progress.getProgress(log).settledIndex == led[log].appliedIndex {
 			continue
 		}
-		// The log then has every frame after the capture.
-		local.KeepFrames(log, progress.uploads.GetEnd().Byte)
-		if err := round.addLog(ctx, log); err != nil {
+		if err := round.addLog(ctx, log, false); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(round.putObject(ctx), round.logErr)
+	if err := round.putObject(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(round.uploadUnkeptLogs(ctx, startTime.Add(tailInterval)), round.logErr)
 }
 
-// addLog returns only the errors of the object store.
-func (r *tailRound) addLog(ctx context.Context, log ids.LogID) error {
+// uploadUnkeptLogs reads at least one log, and ends when the next round is due. Otherwise a busy disk would delay the other logs until
+// their frames had left the memory too.
+func (r *tailRound) uploadUnkeptLogs(ctx context.Context, nextRoundTime time.Time) error {
+	firstIndex, _ := slices.BinarySearch(r.unkeptLogs, r.lastReadLog+1)
+	for _, log := range slices.Concat(r.unkeptLogs[firstIndex:], r.unkeptLogs[:firstIndex]) {
+		r.lastReadLog = log
+		r.local.ResumeKeptFrames(log) // The log then has every frame after the capture.
+		if err := r.addLog(ctx, log, true); err != nil {
+			return err
+		}
+		if len(r.tailRequests) > 0 || !time.Now().Before(nextRoundTime) {
+			break
+		}
+	}
+	return r.putObject(ctx)
+}
+
+// addLog returns only the errors of the object store. Unless mayRead, it leaves a log whose new frames are not in memory to unkeptLogs.
+func (r *tailRound) addLog(ctx context.Context, log ids.LogID, mayRead bool) error {
 	c, err := captureLog(r.local, log)
 	if c == nil {
 		r.recordLogError(log, err)
@@ -79,8 +106,12 @@ func (r *tailRound) addLog(ctx context.Context, log ids.LogID) error {
 	}
 	progress := r.progress.addCapture(c)
 	mark := progress.uploads.GetEnd()
+	isKept := r.local.FreeKeptFrames(log, mark.Byte)
 	if c.isCoveredBy(mark) {
 		r.settleLog(c, progress.uploads)
+		return nil
+	} else if !isKept && !mayRead && mark.Byte < c.mark.Byte && !progress.hasBacklog() {
+		r.unkeptLogs = append(r.unkeptLogs, log)
 		return nil
 	}
 	for !progress.hasBacklog() && mark != c.mark {
@@ -125,7 +156,7 @@ func (r *tailRound) putObject(ctx context.Context) error {
 	}
 	for _, uploaded := range r.ranges {
 		r.recordUpload(r.local, uploaded.capture, sequencer.Uploads{Tail: uploaded.mark})
-		r.local.KeepFrames(uploaded.capture.log, uploaded.mark.Byte)
+		r.local.FreeKeptFrames(uploaded.capture.log, uploaded.mark.Byte)
 	}
 	r.ranges = nil
 	return nil

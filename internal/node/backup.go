@@ -32,11 +32,19 @@ func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Posit
 	return chunk, err
 }
 
-// KeepFrames is engine.Engine.KeepFrames. ExportFrames returns the kept frames without a read.
-func (n *Node) KeepFrames(log ids.LogID, fromByte uint64) { n.engine.KeepFrames(log, fromByte) }
+// KeepFrames is that of engine.Engine. ExportFrames returns the kept frames without a read.
+func (n *Node) KeepFrames(requestUpload func()) { n.engine.KeepFrames(requestUpload) }
 
-// ReleaseFrames undoes KeepFrames.
-func (n *Node) ReleaseFrames(log ids.LogID) { n.engine.ReleaseFrames(log) }
+// StartUploadRound is that of engine.Engine.
+func (n *Node) StartUploadRound() { n.engine.StartUploadRound() }
+
+// ResumeKeptFrames is that of engine.Engine.
+func (n *Node) ResumeKeptFrames(log ids.LogID) { n.engine.ResumeKeptFrames(log) }
+
+// FreeKeptFrames is that of engine.Engine.
+func (n *Node) FreeKeptFrames(log ids.LogID, fromByte uint64) (hasRest bool) {
+	return n.engine.FreeKeptFrames(log, fromByte)
+}
 
 // FindTimestamp returns that of the first applied record of log from offset on, if the local replica can read it.
 func (n *Node) FindTimestamp(log ids.LogID, offset uint64) (timestamp int64, found bool) {

@@ -50,14 +50,19 @@ type KeyUpload []KeyObject
 // Offsets returns the range whose keys u has.
 func (u KeyUpload) Offsets() keyindex.Range { return u[0].Offsets }
 
-// PutKeys uploads keys, which are those of offsets, in objects of up to objectBytes.
+// PutKeys uploads keys, which are those of offsets, in objects of up to objectBytes. nameNonce is random. A call that repeats it with the
+// same keys creates no second object, if one takes them all.
 func (b *Bucket) PutKeys(
-	ctx context.Context, log ids.LogID, history History, offsets keyindex.Range, keys keyindex.KeySequence, objectBytes int,
+	ctx context.Context, log ids.LogID, history History, offsets keyindex.Range, keys keyindex.KeySequence, objectBytes int, nameNonce uint32,
 ) error {
 	objectBytes = min(objectBytes, KeyBatchCount*sequencer.EncodedKeyBytes)
 	uploadID, partIndex := rand.Uint32(), 0
 	var content []byte
 	putPart := func(isLast bool) error {
+		// The parts of two attempts must not mix, because keys may expire in between.
+		if isLast && partIndex == 0 {
+			uploadID = nameNonce
+		}
 		name := b.formatDirectory("keys") + fmt.Sprintf(keyFormat, uint64(log), history.Generation, history.Nonce,
 			offsets.Start, offsets.End, uploadID, partIndex, len(content)/sequencer.EncodedKeyBytes, isLast)
 		err := b.putObject(ctx, name, binary.LittleEndian.AppendUint32(content, keyContentVersion))

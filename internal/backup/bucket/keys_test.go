@@ -33,10 +33,10 @@ func TestReadKeysReturnsExactlyTheCompleteUploadsOfOneHistory(t *testing.T) {
 	const log, nonce, objectBytes = 7, 9, 10 * sequencer.EncodedKeyBytes
 	b := New(objects, envelope.Options{AllowsPlaintext: true}, "cluster")
 	for _, offsets := range []keyindex.Range{{End: 5}, {Start: 3, End: 8}, {Start: 8, End: 45}, {Start: 45, End: 70}, {Start: 70, End: 75}} {
-		require.NoError(t, b.PutKeys(t.Context(), log, History{Nonce: nonce}, offsets, keyindex.SortKeys(createKeys(offsets)), objectBytes))
+		require.NoError(t, b.PutKeys(t.Context(), log, History{Nonce: nonce}, offsets, keyindex.SortKeys(createKeys(offsets)), objectBytes, 1))
 	}
 	other := keyindex.Range{End: 100}
-	require.NoError(t, b.PutKeys(t.Context(), log, History{Nonce: nonce + 1}, other, keyindex.SortKeys(createKeys(other)), objectBytes))
+	require.NoError(t, b.PutKeys(t.Context(), log, History{Nonce: nonce + 1}, other, keyindex.SortKeys(createKeys(other)), objectBytes, 1))
 	uploads, err := b.ListKeyUploads(t.Context(), log, nonce)
 	require.NoError(t, err)
 	require.NoError(t, b.Delete(t.Context(), uploads[3][1].Name))

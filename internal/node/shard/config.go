@@ -73,6 +73,7 @@ type Engine interface {
 	RequestPriorityCheckpoint(log ids.LogID)
 	FinishInstall(log ids.LogID, isAccepted bool)
 	SetUrgent(id ids.LogID, isUrgent bool)
+	SetLeading(id ids.LogID, isLeading bool)
 	Status(log ids.LogID) (engine.Status, error)
 }
 

@@ -158,12 +158,17 @@ func (h *HostedReplica) CompleteRead(token replica.Token, result replica.ReadRes
 	token.Owner.(*inspection).complete(h.replica, result)
 }
 
+func (h *HostedReplica) publishLeader(leader ids.NodeID, term uint64) {
+	h.shard.set.services.Engine.SetLeading(h.log, leader == h.shard.set.config.NodeID)
+	h.leader.store(leader, term)
+}
+
 func (h *HostedReplica) Notify(event replica.Event) {
 	metrics := h.shard.set.services.Metrics
 	switch event {
 	case replica.EventLeaderChanged:
 		if h.replica != nil {
-			h.leader.store(h.replica.Leader().Node(), h.replica.Term())
+			h.publishLeader(h.replica.Leader().Node(), h.replica.Term())
 			h.wakeOffsetWaiters()
 			if config := &h.shard.set.config; h.replica.Leader().Node() == config.NodeID && config.OnLeadership != nil {
 				config.OnLeadership(h.log)

@@ -78,7 +78,7 @@ func (s *shard) runReplica(hosted *HostedReplica, config replica.Config) error {
 	s.replicas[hosted.log] = hosted
 	r := hosted.touch()
 	r.SetOtherReplicas(hosted.otherReplicas)
-	hosted.leader.store(r.Leader().Node(), r.Term())
+	hosted.publishLeader(r.Leader().Node(), r.Term())
 	hosted.updatePeers()
 	return nil
 }
@@ -87,7 +87,7 @@ func (s *shard) stopReplica(hosted *HostedReplica) {
 	hosted.replica.Close()
 	hosted.replica = nil
 	hosted.setPeers(nil)
-	hosted.leader.store(0, 0)
+	hosted.publishLeader(0, 0)
 	hosted.wakeOffsetWaiters()
 	hosted.CancelRecovery()
 	s.timers.cancel(hosted)

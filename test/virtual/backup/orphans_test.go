@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -21,10 +23,10 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-// failSegmentRequests applies fault to the requests for segment objects, but not to their listings.
-func failSegmentRequests(c *virtual.Cluster, fault storetest.Fault) {
+// injectFault applies fault to the requests for the objects in directory, but not to their listings.
+func injectFault(c *virtual.Cluster, directory string, fault storetest.Fault) {
 	c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
-		if strings.Contains(request.URL.Path, "/segments/") {
+		if strings.Contains(request.URL.Path, directory) {
 			fault(writer, request, upstream)
 		} else {
 			storetest.Forward(writer, request, upstream)
@@ -37,7 +39,7 @@ func failSegmentRequests(c *virtual.Cluster, fault storetest.Fault) {
 func appendWithFailedUploads(t *testing.T, c *virtual.Cluster, objectCount int) (recordCount int) {
 	c.CreateLogs(len(c.Nodes), "log")
 	verifyBackup(t, c)
-	failSegmentRequests(c, storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
+	injectFault(c, "/segments/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
 	recordCount = objectCount * roundRecordCount * 2
 	appendValues(t, c, "log", 0, recordCount, historyValueBytes)
 	time.Sleep(30 * time.Second)
@@ -82,7 +84,7 @@ func TestUploadWithALateEffectLeavesNoRedundantObject(t *testing.T) {
 		verifyBackup(t, c)
 		var mutex sync.Mutex
 		var queuedRequests []func()
-		failSegmentRequests(c, func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+		injectFault(c, "/segments/", func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
 			body, _ := io.ReadAll(request.Body)
 			queued := request.Clone(context.Background())
 			queued.Body = io.NopCloser(bytes.NewReader(body))
@@ -121,7 +123,7 @@ func TestNewLeaderReplacesADamagedUnrecordedObject(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		createLog(t, c, "log", &weirv1.LogSettings{RetentionBytes: 3 * roundRecordCount * historyValueBytes})
 		verifyBackup(t, c)
-		failSegmentRequests(c, storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
+		injectFault(c, "/segments/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
 		appendHistory(t, c, "log", 2)
 		time.Sleep(maxLoss)
 		damageSegmentObject(t, c, "log", 0)
@@ -136,5 +138,29 @@ func TestNewLeaderReplacesADamagedUnrecordedObject(t *testing.T) {
 		collectAfter(c, 2*bucket.SegmentAge)
 		require.Empty(t, selectObjects(c, "/tails/"))
 		verifyBackup(t, c)
+	})
+}
+
+func TestFailedUploadOfKeysLeavesNoRedundantObject(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 1}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, keyedLog)
+		injectFault(c, "/keys/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
+		for first := 0; first < keyedValueCount; first += 10 {
+			appendValues(t, c, keyedLog, first, first+10, keyedValueBytes)
+			time.Sleep(maxLoss)
+		}
+		require.NotEmpty(t, selectObjects(c, "/keys/"))
+		c.ObjectStore.SetFault(storetest.Forward)
+		time.Sleep(time.Minute)
+		var previousEnd uint64
+		for _, key := range slices.Sorted(maps.Keys(selectObjects(c, "/keys/"))) {
+			var start, end uint64
+			_, err := fmt.Sscanf(path.Base(key), "%08x_%016x_%016x_%016x", new(uint32), new(uint64), &start, &end)
+			require.NoError(t, err)
+			require.Equal(t, previousEnd, start, "start of %s", key)
+			previousEnd = end
+		}
+		restore(t, c, &weirv1.RestoreRequest{Log: keyedLog, NewName: "copy"})
+		requireDuplicates(t, c, "copy", keyedValueCount)
 	})
 }
