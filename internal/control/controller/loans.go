@@ -77,7 +77,11 @@ func (p *replicaPlanner) planLoan(log *logHistory) bool {
 	if isUnchanged && defersHistory == log.DefersHistory {
 		return false
 	}
-	return p.putMove(log, log.StartLoan(target, defersHistory), maxRepairsPerNode)
+	limit := maxRepairsPerNode
+	if defersHistory {
+		limit = maxTailLoansPerNode
+	}
+	return p.putMove(log, log.StartLoan(target, defersHistory), limit)
 }
 
 // canDeferHistory reports whether every absent voter is expected to return, and the others are an intact majority. Otherwise

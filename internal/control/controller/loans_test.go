@@ -51,6 +51,16 @@ func TestNodeThatOnlyTheControllerMissesCausesNoLoan(t *testing.T) {
 	require.Zero(t, m.moveCount)
 }
 
+// A round of a large cluster takes seconds, so the time to a spare is a count of rounds.
+func TestThousandsOfLoansStartTogether(t *testing.T) {
+	m := newModel(t, 12, 3, 20_000)
+	m.fetchRounds = 100
+	m.down[12] = true
+	require.Equal(t, 5000, m.countLogsWithoutSpare())
+	m.run(loanTime)
+	require.Zero(t, m.countLogsWithoutSpare())
+}
+
 func TestLoanMovesNoHistoryAndIsUndone(t *testing.T) {
 	for name, setAbsent := range map[string]func(*model, bool){
 		"dead node": func(m *model, isAbsent bool) { m.down[9] = isAbsent },

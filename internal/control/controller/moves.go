@@ -9,8 +9,10 @@ import (
 )
 
 // A node is the destination of at most this many moves at a time. The snapshot budget limits their
-// bandwidth; the limit for repairs is high because small recoveries share fsyncs.
+// bandwidth; the limit for repairs is high because small recoveries share fsyncs. A loan without history copies only a tail,
+// and takes several rounds whatever its size, so the few lenders of a lost node must start all of its loans together.
 const (
+	maxTailLoansPerNode    = 2048
 	maxRepairsPerNode      = 256
 	maxBalanceMovesPerNode = 16
 )
