@@ -38,6 +38,39 @@ That run takes 25 of the 32 cores, so one machine cannot go further. It leaves o
 and one controller lends, repairs and restores 100,000 logs of three replicas. Do 60 two-core machines carry 100,000 keyed appends/s with uploads through these faults, with what p99, and does the restore end within 5 minutes?
 Fewer nodes would change the first of those, so it needs 60. The publishers need ten machines of eight cores, [as before](where-the-time-goes.md), and the 70 GB of incompressible uploads need the disks of eight more.
 
+## The first run on 60 machines
+
+Commit bc95e110 ran once, with tailing readers on the 1,000 busiest logs. The mean steal was 12% on the generators, and 12 to 48% on eight sampled nodes. All 70,103,983 acknowledged records were read back, and `weir verify` passed.
+
+| Phase | Missed | p50; p99 in ms |
+|---|---|---|
+| Publishers start | 1.0% | 74; 1,522 |
+| Steady | 9 of 4 million | 58; 422 |
+| One node slow, one lost | 419 of 4 million | 74; 679 |
+| Its repair | 0.06% | 86; 690 |
+| Zone lost; it returns | **6.6%; 18%** | 399; 1,808 and 541; 1,878 |
+| Publishers restart; rolling restart | 2.4%; 1.1% | 157; 1,377 and 131; 1,146 |
+
+Every log had a spare after **55 s**, and full redundancy after 367 s. **The restore had reached 4,050 of the 10,000 active logs when it was stopped after 6.5 minutes.**
+
+**The machines are full of packets.** The node's process had a third of the two cores, at 410 µs per append. The tunnel and the kernel had nearly half, and a seventh was idle. A node sent 9,000 packets a second: 4,000 between entry nodes and leaders,
+3,600 to publishers and readers, and 900 to its replicas' peers. Forty such machines cannot carry the peak. Two ways to save packets were tried on a new cluster of the same machines, without readers, in one run each:
+
+| | p50; p99 in ms | Missed |
+|---|---|---|
+| 20,000, 40,000 and 60,000/s | 14; 50, then 22; 92, then 25; 133 | None |
+| 100,000/s | 43; 295 | None |
+| An entry node sends to a leader every 32 ms instead of 8 | 50; 300 | None |
+| Publishers connect to the leaders, 2,500 connections on a node | 33; 1,385 | 5% |
+| A node and a zone are lost: 8 ms; 32 ms; 8 ms again | 228; 1,300, then 238; 1,290, then 318; 1,410 | 2.6%; 3.2%; 2.5% |
+
+The guess was that direct publishers would halve the packets. A node sent 4,300 data segments for its 1,700 appends, more than before; the excess was not traced. The longer interval gained nothing. Neither was kept.
+
+**The loans waited for a limit.** A node took 256 new replicas at a time, the lost node's placement groups had six lenders, and each batch took three rounds of 3 s. That limit is for copies of history. With 2,048 for loans without history,
+all 5,010 logs had a spare between 21 and 26 s after the kill of the controller's node, and 0.005% of the appends missed. That run had no slow node.
+
+**The restore was quadratic in the nodes.** Each of the 60 read the directories of all 9,000 tail objects, and began again after one failed request. Twelve nodes had hidden that.
+
 ## The duration of the tests
 
 `go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
