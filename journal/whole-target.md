@@ -44,7 +44,7 @@ Commit bc95e110 ran once, with tailing readers on the 1,000 busiest logs. The me
 
 | Phase | Missed | p50; p99 in ms |
 |---|---|---|
-| Publishers start | 1.0% | 74; 1,522 |
+| Publishers start | 1.0%, all from one generator that began 2 s late. They now get 25 s to find their logs, not 15 | 74; 1,522 |
 | Steady | 9 of 4 million | 58; 422 |
 | One node slow, one lost | 419 of 4 million | 74; 679 |
 | Its repair | 0.06% | 86; 690 |

@@ -36,7 +36,7 @@ const (
 	// finalLoadDuration is that of the load under which the cluster is destroyed.
 	finalLoadDuration = 20 * time.Second
 	// generatorLead is the time that a generator gets to find its logs.
-	generatorLead = 15 * time.Second
+	generatorLead = 25 * time.Second
 )
 
 func (s *scenario) getDuration(p phase) time.Duration {
