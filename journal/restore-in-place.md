@@ -62,6 +62,26 @@ are slower than by copy (30 to 41 s), which wrote no key files. The target has 5
 Not measured: three hours of tail objects of 60 nodes. Each node would read 130,000 directories, and about 500,000 small ranges for their keys, and hold about 200 MB of ranges outside its budget until its logs are copied.
 The copy takes one log on each of two workers. It moved about 1,100 small logs a minute on three nodes, and by calculation needs days for a year of the target.
 
+## Requests of a large restore
+
+On 60 machines, with 10,000 active logs and 9,000 tail objects, only 3,700 logs took appends after 5 minutes. The store had to serve, by calculation, 1 to 2 million requests for directories and 6 to 9 million for the frames of keys.
+
+| Cause | Now |
+|---|---|
+| A directory took two or three requests | One, for the last 80 KiB |
+| One failed request discarded a node's whole index, and each round of logs loaded another | The load continues where it has failed, and lasts until the restore ends. It begins once no log has been added for 1.5 s |
+| A cache of 1,024 envelopes missed for most ranges, and a range in two blocks took two requests | The index keeps up to 16,384 envelopes, and a range takes one request |
+| Each of three voters read all frames | If they are in over 16 ranges, one does. The others copy its key files before they install the state, or read the frames after 20 s without any progress on their node |
+
+Six nodes in virtual time, with 30 logs in 150 tail objects, made 1,860 requests for them instead of 5,077: one for each directory on each node and for the plan, each range once, and each voter's checkpoint. The changes were not measured separately.
+That is about 2.1 million for the 60 machines.
+
+| Option that lost | Why |
+|---|---|
+| Install the state first, and fetch the keys later | Keyed appends would still wait, and no majority would have the keys |
+| The origin names its uploaders | A node's 500 logs come from all of them, unless the placement follows the source's |
+| Tail objects get a section with their keys | The best fix, since a key is 36 bytes of a frame of 1 KiB. It changes the format, and was not built |
+
 ## Independent test
 
 Real processes ran against SeaweedFS 4.18, behind a proxy that could drop all requests, delay them, refuse segment objects, or answer up to a third with 409, 503 or not at all. The checker compared each acknowledged record and offset, repeated

@@ -151,6 +151,13 @@ func (s *Service) readFrameKeys(ctx context.Context, log ids.LogID, offsets keyi
 	}, write)
 }
 
+func describeKeyFiles(state *restore.State) replica.KeyFileState {
+	return replica.KeyFileState{
+		Nonce: state.Sequencer.KeyFileNonce(), Floor: state.Sequencer.KeyFloor(), End: state.Sequencer.RecentKeyFloor(),
+		Window: state.Sequencer.Settings().KeyWindow, Term: state.Term,
+	}
+}
+
 // restoreKeyFiles must succeed before the empty replica of log installs state.
 func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids.LogID, state *restore.State) error {
 	files, err := local.FindKeyFiles(log)
@@ -160,11 +167,7 @@ func (s *Service) restoreKeyFiles(ctx context.Context, local *node.Node, log ids
 	if state.MayLoseKeys() {
 		s.logger.Warn("restoring a log that refuses keyed appends, because some idempotency keys have no key object and no record", "log", log)
 	}
-	required := replica.KeyFileState{
-		Nonce: state.Sequencer.KeyFileNonce(), Floor: state.Sequencer.KeyFloor(), End: state.Sequencer.RecentKeyFloor(),
-		Window: state.Sequencer.Settings().KeyWindow,
-	}
-	return files.Restore(ctx, required, func(offsets keyindex.Range, write keyindex.KeyWriter) error {
+	return files.Restore(ctx, describeKeyFiles(state), func(offsets keyindex.Range, write keyindex.KeyWriter) error {
 		return state.ReadKeys(ctx, offsets, func(part keyindex.Range, keys keyindex.KeySequence) error {
 			return write(part, func(yield func(sequencer.Key, error) bool) {
 				keys(func(key sequencer.Key, err error) bool {

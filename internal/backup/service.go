@@ -71,7 +71,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.connectNode(ctx) })
-	jobs.Go(func() { s.restoreReplicas(ctx) })
+	jobs.Go(func() { (&restorer{Service: s}).restoreReplicas(ctx) })
 	jobs.Go(func() { s.sampleStatus(ctx) })
 	jobs.Go(func() { s.finishClosingLogs(ctx) })
 	if s.stores.URL != "" {

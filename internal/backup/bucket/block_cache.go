@@ -29,7 +29,9 @@ func (c *blockCache) readContent(ctx context.Context, name string, object *envel
 	if offset < 0 || sizeBytes < 0 || offset+sizeBytes > object.Size() {
 		return nil, fmt.Errorf("%w: offset=%d sizeBytes=%d is outside the %d bytes of %s", envelope.ErrFormat, offset, sizeBytes, object.Size(), name)
 	}
-	if sizeBytes > blockBytes {
+	// A block of an object's middle is rarely read again, so it is worth no second request.
+	isInTwoBlocks := offset%blockBytes+sizeBytes > blockBytes && c.findBlock(formatBlockKey(name, offset)) == nil
+	if sizeBytes > blockBytes || (isInTwoBlocks && offset+sizeBytes < object.Size()) {
 		return readUncached(ctx, object, offset, sizeBytes)
 	}
 	content := make([]byte, 0, sizeBytes)
@@ -45,7 +47,7 @@ func (c *blockCache) readContent(ctx context.Context, name string, object *envel
 }
 
 func (c *blockCache) readBlock(ctx context.Context, name string, object *envelope.Object, offset int64) ([]byte, error) {
-	key := fmt.Sprint(name, " ", offset)
+	key := formatBlockKey(name, offset)
 	result, err, _ := c.reads.Do(key, func() (any, error) {
 		block := c.findBlock(key)
 		if block == nil {
@@ -60,6 +62,11 @@ func (c *blockCache) readBlock(ctx context.Context, name string, object *envelop
 	})
 	block, _ := result.([]byte)
 	return block, err
+}
+
+// formatBlockKey names the block that has offset.
+func formatBlockKey(name string, offset int64) string {
+	return fmt.Sprint(name, " ", offset/blockBytes)
 }
 
 func (c *blockCache) findBlock(key string) []byte {

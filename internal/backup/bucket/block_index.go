@@ -123,7 +123,7 @@ func (b *Bucket) ReadBlockIndex(ctx context.Context, r Range) (*BlockIndex, erro
 // ReadChunk returns the verified frames of r from position from to the frame boundary endByte. It gets them from the store
 // with one request, and uses no cache of content.
 func (b *Bucket) ReadChunk(ctx context.Context, r Range, from store.Position, endByte uint64) (store.Chunk, error) {
-	object, err := b.openObject(ctx, r.Object)
+	object, err := b.openRange(ctx, r)
 	if err != nil {
 		return store.Chunk{}, err
 	}

@@ -137,15 +137,20 @@ func (b *Bucket) HasRanges(ctx context.Context) (bool, error) {
 // Delete removes the object called name.
 func (b *Bucket) Delete(ctx context.Context, name string) error { return b.store.Delete(ctx, name) }
 
-// listObjects skips the names that this package has not created.
 func (b *Bucket) listObjects(ctx context.Context, kind string, parseTime func(string) (int64, error)) (objects []Object, err error) {
 	err = objectstore.ListAll(ctx, b.store, b.formatDirectory(kind), objectstore.MaxPageSize, func(info objectstore.Info) error {
-		if unixNanos, err := parseTime(info.Name); err == nil {
-			objects = append(objects, Object{Name: info.Name, Time: time.Unix(0, unixNanos), StoreTime: info.ModifyTime})
-		}
+		objects = appendObject(objects, info, parseTime)
 		return nil
 	})
 	return objects, err
+}
+
+// appendObject skips a name that this package has not created.
+func appendObject(objects []Object, info objectstore.Info, parseTime func(string) (int64, error)) []Object {
+	if unixNanos, err := parseTime(info.Name); err == nil {
+		objects = append(objects, Object{Name: info.Name, Time: time.Unix(0, unixNanos), StoreTime: info.ModifyTime})
+	}
+	return objects
 }
 
 // memorySpool is an envelope.Spool for writes in order.
@@ -195,6 +200,13 @@ func (b *Bucket) openObject(ctx context.Context, name string) (object *envelope.
 	}
 	b.objects[name] = object
 	return object, nil
+}
+
+func (b *Bucket) openRange(ctx context.Context, r Range) (*envelope.Object, error) {
+	if r.envelope != nil {
+		return r.envelope, nil
+	}
+	return b.openObject(ctx, r.Object)
 }
 
 func (b *Bucket) readObject(ctx context.Context, name string) ([]byte, error) {

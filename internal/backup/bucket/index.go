@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
@@ -30,49 +26,9 @@ type Index struct {
 // CreateEmptyIndex returns an index without tail ranges.
 func (b *Bucket) CreateEmptyIndex() *Index { return &Index{bucket: b, tails: map[ids.LogID][]Range{}} }
 
-// LoadIndex reads the directories of all tail objects, and keeps the ranges of the logs for which isSelected is true. isSummary
-// bounds its memory for each log, but then only its checkpoints can be read, and no frames.
+// LoadIndex is IndexLoader.Load for a caller that does not resume it.
 func (b *Bucket) LoadIndex(ctx context.Context, isSelected func(ids.LogID) bool, isSummary bool) (*Index, error) {
-	tails, err := b.ListTails(ctx)
-	if err != nil {
-		return nil, err
-	}
-	slices.SortStableFunc(tails, func(a, b Object) int { return a.StoreTime.Compare(b.StoreTime) })
-	index := b.CreateEmptyIndex()
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(RestoreConcurrency)
-	for _, tail := range tails {
-		group.Go(func() error {
-			ranges, err := b.ReadDirectory(ctx, tail.Name)
-			mutex.Lock()
-			defer mutex.Unlock()
-			switch {
-			case errors.Is(err, objectstore.ErrNotFound):
-				// Segment objects have replaced it, and OpenStreams runs later.
-			case IsDamage(err):
-				index.DamagedObjects = append(index.DamagedObjects, fmt.Sprintf("%s: %v", tail.Name, err))
-			case err != nil:
-				return err
-			}
-			for _, r := range ranges {
-				if !isSelected(r.Log) {
-					continue
-				}
-				known := index.tails[r.Log]
-				if isSummary && len(known) == cap(known) && len(known) >= 4*exactRangeCount {
-					known = joinRanges(known)
-				}
-				index.tails[r.Log] = append(known, r)
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	for _, ranges := range index.tails {
-		slices.SortFunc(ranges, compareRangeEnds)
-	}
-	return index, err
+	return b.NewIndexLoader(isSelected, isSummary).Load(ctx)
 }
 
 func compareRangeEnds(a, b Range) int {

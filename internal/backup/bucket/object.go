@@ -53,6 +53,8 @@ type Range struct {
 	isSegment bool
 	// maxEventTime is the highest of its blocks, if isSegment.
 	maxEventTime int64
+	// envelope is nil, or that of a tail object in an Index.
+	envelope *envelope.Object
 }
 
 // Builder collects the content of one object in memory. The zero value is empty.
@@ -131,10 +133,14 @@ func (b *Bucket) ReadDirectory(ctx context.Context, name string) ([]Range, error
 	if err != nil {
 		return nil, err
 	}
-	readSuffix := func(sizeBytes int64) ([]byte, error) {
+	return decodeDirectory(name, max(min(object.Size(), directoryReadBytes), trailerBytes), func(sizeBytes int64) ([]byte, error) {
 		return b.blocks.readContent(ctx, name, object, object.Size()-sizeBytes, sizeBytes)
-	}
-	suffix, err := readSuffix(max(min(object.Size(), directoryReadBytes), trailerBytes))
+	})
+}
+
+// decodeDirectory first reads the last firstReadBytes of the content of the object called name.
+func decodeDirectory(name string, firstReadBytes int64, readSuffix func(sizeBytes int64) ([]byte, error)) ([]Range, error) {
+	suffix, err := readSuffix(firstReadBytes)
 	if err != nil {
 		return nil, fmt.Errorf("read the directory of %s: %w", name, err)
 	}
@@ -191,7 +197,7 @@ func (b *Bucket) readFrom(ctx context.Context, r Range, streamByte, sizeBytes ui
 	if err != nil {
 		return nil, err
 	}
-	object, err := b.openObject(ctx, r.Object)
+	object, err := b.openRange(ctx, r)
 	if err != nil {
 		return nil, err
 	}

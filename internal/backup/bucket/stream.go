@@ -219,7 +219,7 @@ func (b *Bucket) readRange(ctx context.Context, r Range, from store.Position, en
 	if err != nil {
 		return err
 	}
-	object, err := b.openObject(ctx, r.Object)
+	object, err := b.openRange(ctx, r)
 	if err != nil {
 		return err
 	}

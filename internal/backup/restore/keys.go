@@ -54,6 +54,20 @@ func (s *State) listLostKeyRanges() []keyindex.Range {
 // MayLoseKeys reports whether records that retention has removed may have had live keys that no key object has.
 func (s *State) MayLoseKeys() bool { return len(s.listLostKeyRanges()) > 0 }
 
+// CountKeyRanges estimates the number of ranges whose frames ReadKeys reads.
+func (s *State) CountKeyRanges() (count int) {
+	start := max(s.Sequencer.KeyFloor(), s.keys.objectOffsets.End)
+	if start == s.keys.keylessOffsets.Start {
+		start = s.keys.keylessOffsets.End
+	}
+	for _, r := range s.stream.Ranges {
+		if max(r.Start.Offset, start) < min(r.End.Offset, s.Sequencer.RecentKeyFloor()) {
+			count++
+		}
+	}
+	return count
+}
+
 // ReadKeys passes those parts of offsets to write whose keys the backup has. It omits the offsets that MayLoseKeys has announced, and
 // those of the records that the backup has lost, which sets FrameLoss. A log refuses keyed appends while it lacks such a range.
 func (s *State) ReadKeys(ctx context.Context, offsets keyindex.Range, write keyindex.KeyWriter) error {

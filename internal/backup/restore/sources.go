@@ -34,6 +34,8 @@ type sourceBackup struct {
 	mutex sync.Mutex
 	// load is nil before the first use, and after a failure.
 	load *indexLoad
+	// loader belongs to the running load, and keeps the progress of a failed one.
+	loader *bucket.IndexLoader
 }
 
 // indexLoad has its result when done is closed.
@@ -57,6 +59,18 @@ func NewSources(openBucket OpenBucket, origins []*catalog.Origin) *Sources {
 		}
 	}
 	return s
+}
+
+// Includes reports whether s can open all of origins.
+func (s *Sources) Includes(origins []*catalog.Origin) bool {
+	for _, first := range origins {
+		for origin := range first.Ancestors {
+			if backup := s.backups[getBackupID(origin)]; backup == nil || (origin.NeedsTails && !backup.tailLogs[origin.LogID]) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // OpenIndex returns an index with the tail ranges that origin needs. Their read outlasts ctx, because a caller with a short deadline
@@ -85,9 +99,12 @@ func (b *sourceBackup) startLoad(ctx context.Context, source *bucket.Bucket) *in
 	}
 	load := &indexLoad{done: make(chan struct{})}
 	b.load = load
+	if b.loader == nil {
+		b.loader = source.NewIndexLoader(func(log ids.LogID) bool { return b.tailLogs[log] }, false)
+	}
 	go func() {
 		defer close(load.done)
-		load.index, load.err = source.LoadIndex(ctx, func(log ids.LogID) bool { return b.tailLogs[log] }, false)
+		load.index, load.err = b.loader.Load(ctx)
 		if load.err != nil {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()

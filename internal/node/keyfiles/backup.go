@@ -61,10 +61,7 @@ func (l *Log) Restore(
 	if state.Floor >= state.End {
 		return nil
 	}
-	l.mutex.Lock()
-	l.state.Window = state.Window // The merges need it.
-	l.mutex.Unlock()
-	set, err := l.openSet(ctx, state.Nonce)
+	set, err := l.openRestoredSet(ctx, state)
 	if err != nil {
 		return err
 	}
@@ -77,4 +74,30 @@ func (l *Log) Restore(
 		}
 	}
 	return nil
+}
+
+func (l *Log) openRestoredSet(ctx context.Context, state replica.KeyFileState) (*keyindex.Set, error) {
+	l.mutex.Lock()
+	l.state.Window = state.Window // The merges need it.
+	l.mutex.Unlock()
+	return l.openSet(ctx, state.Nonce)
+}
+
+// ImportRestored may precede Restore. It copies the files of a peer that has installed state, and is false if there is none yet.
+func (l *Log) ImportRestored(ctx context.Context, state replica.KeyFileState) (hasPeer bool) {
+	set, err := l.openRestoredSet(ctx, state)
+	if err != nil {
+		return false // Restore reports it.
+	}
+	l.fillMutex.Lock()
+	defer l.fillMutex.Unlock()
+	// Only the replica may set the state of l. A closed Log starts no job.
+	importer := &Log{manager: l.manager, log: l.log, id: l.id, host: absentHost{}, isClosed: true, state: state}
+	importer.set.Store(set)
+	_ = l.manager.config.CallPeers(ctx, l.log, iosched.Snapshot, func(fetch Fetch) error {
+		err := importer.importFiles(ctx, fetch)
+		hasPeer = hasPeer || err == nil || errors.Is(err, keyindex.ErrNotCovered)
+		return err
+	})
+	return hasPeer
 }
