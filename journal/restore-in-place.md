@@ -42,6 +42,10 @@ A voter that met such an object while it collected keys first wrote a key file w
 | Answer the repeats of known keys meanwhile | It is exact only for a live match, so the search and its peer protocol would need partial results. New keys would still be refused |
 | Fill the range from the origin's plan again | Once the log is copied, each attempt would read all tail directories of the source |
 
+The restored log took its settings from the catalog object alone, which has uploads of its own. If one of those hung after a raise of the window or retention, the copy forgot keys and removed records
+that its checkpoint had to keep. The plan now raises the limits to those of a checkpoint with a later revision (`TestRestoreKeepsTheRaisedLimitsThatOnlyItsCheckpointHas`).
+Seed 7016, with the actions for keys and recoveries, had once stored all repeats in a copy again. That run could not be repeated, so this cause is inferred.
+
 ## Measurements
 
 Three nodes, the load generator and SeaweedFS 4.18 shared three cores and one disk of a machine with a load average of 30 to 40; steal was not recorded. The load was open loop: 5,000 keyed payments a second with Zipf 0.8. Each figure is one run.

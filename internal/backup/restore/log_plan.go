@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -65,6 +66,7 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 		return nil, err
 	}
 	plan.describeState(state)
+	plan.adoptRaisedLimits(state.Sequencer.Settings())
 	plan.IsWhole = plan.IsDeleted && state.minOpenHistoryID > p.Latest.HistoryID() && plan.Warning == nil
 	end, history := state.Extent.End, state.stream.History
 	segmentByte, segmentIndex := state.stream.FindSegmentEnd()
@@ -84,6 +86,21 @@ func (p *Plan) planLog(ctx context.Context, index *bucket.Index, plan *LogPlan) 
 func (plan *LogPlan) describeState(state *State) {
 	plan.FirstOffset, plan.NextOffset = state.Sequencer.FirstOffset(), state.Extent.End.Offset
 	plan.MayLoseKeys, plan.SizeBytes = state.MayLoseKeys(), state.Sequencer.RetainedBytes()
+}
+
+// adoptRaisedLimits raises the limits of Log to checkpointed if those are newer. The catalog has uploads of its own, which may lag.
+func (plan *LogPlan) adoptRaisedLimits(checkpointed sequencer.Settings) {
+	log := *plan.Log
+	if !checkpointed.Revision.IsAfter(sequencer.Revision{HistoryID: log.SettingsHistoryID, Version: log.SettingsVersion}) {
+		return
+	}
+	limits := &log.Settings
+	listed := sequencer.Settings{
+		Retention: sequencer.Retention{MaxBytes: limits.RetentionBytes, MaxAge: limits.RetentionAge}, KeyWindow: limits.IdempotencyWindow,
+	}
+	raised := listed.ApplyDefaults().RaiseLimits(checkpointed, sequencer.AllLimits)
+	limits.RetentionBytes, limits.RetentionAge, limits.IdempotencyWindow = raised.Retention.MaxBytes, raised.Retention.MaxAge, raised.KeyWindow
+	plan.Log = &log
 }
 
 // isListingEnough reports whether the plan of log needs no segment object that is listed after r. After a forced recovery, it compares
