@@ -41,6 +41,9 @@ const (
 	// maxDecodingStreams bounds the streams that hold a decoder's memory: about 100 KiB and a copy of the request.
 	// On a node that is short of CPU, every stream would otherwise wait for the node's locks while it holds one.
 	maxDecodingStreams = 32
+	// maxDecodingLinks is that limit for the streams of entry nodes. Each carries the appends of many publishers, and would
+	// fall behind if each of its requests waited for a turn among them.
+	maxDecodingLinks = 4
 )
 
 var (
@@ -74,6 +77,8 @@ type appendStream struct {
 	// isFramed is set by the first framed request. The responses are framed from then on.
 	isFramed atomic.Bool
 	transit  transitMeter
+	// decodingSlots is one of those of service.
+	decodingSlots chan struct{}
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
 
@@ -118,6 +123,10 @@ func (s *logService) AppendStream(
 		isForwarded:    forward.IsForwarded(stream.Context()),
 	}
 	defer call.discardResults()
+	call.decodingSlots = s.decodingSlots
+	if call.isForwarded {
+		call.decodingSlots = s.linkDecodingSlots
+	}
 	if call.isEntry {
 		s.entryStreamCount.Add(1)
 		defer s.entryStreamCount.Add(-1)
@@ -295,21 +304,21 @@ func (a *appendStream) discardResults() {
 // acquireDecodingSlot ends its wait with ctx, because a closed connection's queued requests are no longer counted.
 func (a *appendStream) acquireDecodingSlot(ctx context.Context) error {
 	select {
-	case a.service.decodingSlots <- struct{}{}:
+	case a.decodingSlots <- struct{}{}:
 		return nil
 	default:
 	}
 	a.connection.AddWaitingStreams(1)
 	defer a.connection.AddWaitingStreams(-1)
 	select {
-	case a.service.decodingSlots <- struct{}{}:
+	case a.decodingSlots <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-func (a *appendStream) releaseDecodingSlot() { <-a.service.decodingSlots }
+func (a *appendStream) releaseDecodingSlot() { <-a.decodingSlots }
 
 // submitAppends hands appends to the node. It uses batch as scratch space and returns it for reuse.
 func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []node.Append) []node.Append {

@@ -58,8 +58,9 @@ type logService struct {
 	notices          *LeaderNotices
 	// refusalTime is the time.Duration on clock of the latest refusal that hasRecentRefusal has seen.
 	refusalTime atomic.Int64
-	// decodingSlots has an element for each append stream that is decoding a request.
-	decodingSlots chan struct{}
+	// decodingSlots has an element for each append stream of a publisher that is decoding a request, and linkDecodingSlots
+	// for each one of an entry node.
+	decodingSlots, linkDecodingSlots chan struct{}
 	// decodedElements has a unit acquired for each record and header that those streams have decoded.
 	decodedElements *semaphore.Weighted
 	// catchUpSlots has an element for each running read of a tail stream that is behind.
@@ -70,24 +71,25 @@ func newLogService(
 	config Config, guard *security.Guard, responses *responseBudget, stopping, stopped <-chan struct{},
 ) *logService {
 	service := &logService{
-		cluster:         config.Cluster,
-		guard:           guard,
-		audit:           config.Audit,
-		localNode:       config.LocalNode,
-		maxAppendBytes:  config.MaxAppendBytes,
-		stopping:        stopping,
-		dial:            cmp.Or(config.Network, socket.OS).Dial,
-		maxTunnels:      computeTunnelLimit(config),
-		tunnelListener:  newTunnelListener(),
-		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
-		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
-		heartbeats:      heartbeatSweeper{cpu: config.CPU, threadCount: config.ThreadCount},
-		cpu:             config.CPU,
-		clock:           newNodeClock(),
-		responses:       responses,
-		decodingSlots:   make(chan struct{}, maxDecodingStreams),
-		decodedElements: semaphore.NewWeighted(weirv1.MaxRequestElements),
-		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
+		cluster:           config.Cluster,
+		guard:             guard,
+		audit:             config.Audit,
+		localNode:         config.LocalNode,
+		maxAppendBytes:    config.MaxAppendBytes,
+		stopping:          stopping,
+		dial:              cmp.Or(config.Network, socket.OS).Dial,
+		maxTunnels:        computeTunnelLimit(config),
+		tunnelListener:    newTunnelListener(),
+		notices:           cmp.Or(config.LeaderNotices, new(LeaderNotices)),
+		outcomes:          cmp.Or(config.Outcomes, outcomes.NewWindow()),
+		heartbeats:        heartbeatSweeper{cpu: config.CPU, threadCount: config.ThreadCount},
+		cpu:               config.CPU,
+		clock:             newNodeClock(),
+		responses:         responses,
+		decodingSlots:     make(chan struct{}, maxDecodingStreams),
+		linkDecodingSlots: make(chan struct{}, maxDecodingLinks),
+		decodedElements:   semaphore.NewWeighted(weirv1.MaxRequestElements),
+		catchUpSlots:      make(chan struct{}, maxCatchUpReads),
 	}
 	service.forwarder = service.newForwarder(stopped)
 	service.entries = entry.New(entry.Config{

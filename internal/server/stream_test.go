@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
@@ -80,6 +82,28 @@ func TestFewStreamsDecodeAtOnce(t *testing.T) {
 		close(resumed)
 		require.EqualValues(t, maxDecodingStreams, blockedCount)
 		require.Eventually(t, func() bool { return submittedCount.Load() == streamCount }, waitTimeout, waitInterval)
+	})
+}
+
+func TestStreamOfAnEntryNodeDecodesWhilePublishersHoldAllSlots(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		f := newFixture(t)
+		resumed := make(chan struct{})
+		defer close(resumed)
+		f.interceptAppend = func(node.Append) error {
+			<-resumed
+			return nil
+		}
+		for index := range int64(maxDecodingStreams + 1) {
+			ctx := t.Context()
+			if index == maxDecodingStreams {
+				ctx = metadata.AppendToOutgoingContext(ctx, forward.Header, "1")
+			}
+			stream, err := f.members[1].client.AppendStream(ctx)
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{LogId: uint64(testLogID)}}}))
+			require.Eventually(t, func() bool { return f.members[1].submissionCount.Load() > index }, waitTimeout, waitInterval)
+		}
 	})
 }
 

@@ -88,6 +88,9 @@ type origin struct {
 type completion struct {
 	sink   node.AppendSink
 	result node.AppendResult
+	// nextIndex, unless 0, is the index of the next completion for sink. linkCompletions sets both fields.
+	nextIndex      int
+	hasPredecessor bool
 }
 
 // New returns a Forwarder. Its goroutines end with config.Stopped.
@@ -146,18 +149,38 @@ func (f *Forwarder) completeAppend(source origin, result node.AppendResult) {
 	f.completions = append(f.completions, completion{sink: source.sink, result: result})
 }
 
-// unlock releases the mutex and delivers the results. Consecutive ones of a sink share a response.
+// unlock releases the mutex and delivers the results. Those of one sink share a response, although a leader orders them by log.
 func (f *Forwarder) unlock() {
 	completions := f.completions
 	f.completions = nil
 	f.mutex.Unlock()
 	var results []node.AppendResult
-	for index, current := range completions {
-		results = append(results, current.result)
-		if index+1 == len(completions) || completions[index+1].sink != current.sink {
-			current.sink.CompleteAppends(results)
-			results = results[:0]
+	linkCompletions(completions)
+	for index, first := range completions {
+		if first.hasPredecessor {
+			continue
 		}
+		results = append(results[:0], first.result)
+		for next := completions[index].nextIndex; next != 0; next = completions[next].nextIndex {
+			results = append(results, completions[next].result)
+		}
+		first.sink.CompleteAppends(results)
+	}
+}
+
+// linkCompletions chains the completions of each sink, in their order.
+func linkCompletions(completions []completion) {
+	if len(completions) < 2 {
+		return
+	}
+	lastIndexes := make(map[node.AppendSink]int)
+	for index := range completions {
+		current := &completions[index]
+		if lastIndex, isFound := lastIndexes[current.sink]; isFound {
+			completions[lastIndex].nextIndex = index
+			current.hasPredecessor = true
+		}
+		lastIndexes[current.sink] = index
 	}
 }
 

@@ -125,3 +125,46 @@ func TestEntryNodeKeepsItsPublishersOnlyWhileTheReplicasAnswer(t *testing.T) {
 		})
 	}
 }
+
+// responseSink keeps the request IDs of each call.
+type responseSink struct{ responses [][]uint64 }
+
+func (s *responseSink) CompleteAppends(results []node.AppendResult) {
+	var requestIDs []uint64
+	for _, result := range results {
+		requestIDs = append(requestIDs, result.RequestID)
+	}
+	s.responses = append(s.responses, requestIDs)
+}
+
+func TestInterleavedResultsOfAPublisherShareAResponse(t *testing.T) {
+	_, f := startIsolatedNode(t)
+	var sinks [3]responseSink
+	f.mutex.Lock()
+	for requestID, sinkIndex := range []int{0, 1, 0, 2, 1, 0} {
+		f.completeAppend(origin{sink: &sinks[sinkIndex], requestID: uint64(requestID)}, node.AppendResult{})
+	}
+	f.unlock()
+	require.Equal(t, [3]responseSink{{[][]uint64{{0, 2, 5}}}, {[][]uint64{{1, 4}}}, {[][]uint64{{3}}}}, sinks)
+}
+
+func TestTickLooksUpTheLeaderOfAnOverdueLogOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, f := startIsolatedNode(t)
+		lookupCount := 0
+		f.config.GetLocalLeader = func(ids.LogID) ids.NodeID {
+			lookupCount++
+			return 0
+		}
+		for _, id := range []ids.NodeID{2, 3} {
+			f.links[id] = &link{forwarder: f, node: id, origins: make(map[uint64]origin)}
+		}
+		for requestID := range uint64(maxAppends) {
+			f.links[2].origins[requestID] = origin{sink: n, log: testLogID}
+		}
+		time.Sleep(overdueDelay)
+		f.links[2].handleTick()
+		require.Len(t, f.links[2].origins, maxAppends)
+		require.Equal(t, 1, lookupCount)
+	})
+}

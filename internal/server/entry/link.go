@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/nodeclock"
@@ -86,6 +87,16 @@ func (r encodedRequest) SizeVT() int { return len(*r.data) }
 // MarshalToSizedBufferVT is called by weirv1.Codec.
 func (r encodedRequest) MarshalToSizedBufferVT(destination []byte) (int, error) {
 	return copy(destination, *r.data), nil
+}
+
+// reserveBytes returns r.data with a capacity for sizeBytes more. A buffer from append would be cleared, and fit no pool.
+func (r *encodedRequest) reserveBytes(sizeBytes int) *[]byte {
+	if previous := r.data; len(*previous)+sizeBytes > cap(*previous) {
+		r.data = weirv1.BufferPool.Get(maxRequestBytes)
+		*r.data = append((*r.data)[:0], *previous...)
+		weirv1.BufferPool.Put(previous)
+	}
+	return r.data
 }
 
 // getReadyLink returns nil for 0, for this node, and while the link to id is not ready. It then starts to connect.
@@ -179,8 +190,8 @@ func (l *link) queueAppend(request *weirv1.StreamAppend, sendTime time.Duration,
 		l.unsent = append(l.unsent, encodedRequest{data: data, tokenBytes: make(map[string]int64)})
 		l.wakeSender()
 	}
-	data := l.unsent[len(l.unsent)-1].data
-	buffer := protowire.AppendTag(slices.Grow(*data, fieldBytes), appendsFieldNumber, protowire.BytesType)
+	data := l.unsent[len(l.unsent)-1].reserveBytes(fieldBytes)
+	buffer := protowire.AppendTag(*data, appendsFieldNumber, protowire.BytesType)
 	buffer = protowire.AppendVarint(buffer, uint64(sizeBytes))
 	*data = buffer[:len(buffer)+sizeBytes]
 	// The generated code fails only for message types that StreamAppend does not contain.
@@ -335,22 +346,35 @@ func (l *link) handleTick() {
 	}
 	state := f.config.Cluster.Catalog()
 	now := f.getTime()
+	// Under overload all appends are overdue, and each log has many.
+	hasOtherLeader := make(map[ids.LogID]bool)
 	for requestID, source := range l.origins {
 		if now-source.arrivalTime < overdueDelay {
 			continue
 		}
-		log := state.Log(source.log)
-		if log == nil {
-			continue
+		isAbandoned, isChecked := hasOtherLeader[source.log]
+		if !isChecked {
+			isAbandoned = l.checkOverdueLog(state.Log(source.log))
+			hasOtherLeader[source.log] = isAbandoned
 		}
-		if leader := f.findLeader(log); leader != l.node && leader != 0 {
+		if isAbandoned {
 			delete(l.origins, requestID)
 			f.holdResult(source, errNoAnswer)
-			continue
-		}
-		// The next leader announces itself only on a link that exists.
-		for replica := range log.Replicas() {
-			f.getReadyLink(replica.Node())
 		}
 	}
+}
+
+// checkOverdueLog reports whether another node leads log, which may be nil. Otherwise it connects to the log's replicas,
+// because the next leader announces itself only on a link that exists.
+func (l *link) checkOverdueLog(log *catalog.Log) (hasOtherLeader bool) {
+	if log == nil {
+		return false
+	}
+	if leader := l.forwarder.findLeader(log); leader != l.node && leader != 0 {
+		return true
+	}
+	for replica := range log.Replicas() {
+		l.forwarder.getReadyLink(replica.Node())
+	}
+	return false
 }
