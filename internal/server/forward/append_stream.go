@@ -37,6 +37,8 @@ var errNotStreamed = errors.New("the append needs a unary call")
 // appendStream is one AppendStream call to a leader. Its methods are safe for concurrent use.
 type appendStream struct {
 	leaderName string
+	// onResponse receives silenceTime at each response.
+	onResponse func(silenceTime time.Time)
 	// requestDue is signalled when unsent grows.
 	requestDue chan struct{}
 
@@ -44,8 +46,9 @@ type appendStream struct {
 	clock     nodeclock.Clock
 	startTime time.Time
 
-	mutex        sync.Mutex
-	responseTime time.Time
+	mutex sync.Mutex
+	// silenceTime is when the stream counts as silent, unless another response arrives.
+	silenceTime time.Time
 	// batchPeriod is that of the leader's latest response.
 	batchPeriod   time.Duration
 	lastRequestID uint64
@@ -60,9 +63,9 @@ type streamResult struct {
 	err      error
 }
 
-func newAppendStream(leaderName string) *appendStream {
+func newAppendStream(leaderName string, onResponse func(silenceTime time.Time)) *appendStream {
 	return &appendStream{
-		leaderName: leaderName, startTime: time.Now(), requestDue: make(chan struct{}, 1),
+		leaderName: leaderName, onResponse: onResponse, startTime: time.Now(), requestDue: make(chan struct{}, 1),
 		results: make(map[uint64]chan streamResult),
 	}
 }
@@ -158,8 +161,13 @@ func (s *appendStream) takeUnsent() []*weirv1.StreamAppend {
 func (s *appendStream) handleResponse(response *weirv1.AppendStreamResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.responseTime = time.Now()
-	s.clock.AddResponse(response, s.responseTime.Sub(s.startTime))
+	now := time.Now()
+	s.silenceTime = now.Add(leaderCheckInterval)
+	if response.IsOverloaded {
+		s.silenceTime = now.Add(overloadedSilence)
+	}
+	s.onResponse(s.silenceTime)
+	s.clock.AddResponse(response, now.Sub(s.startTime))
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
 	for _, result := range response.Results {
 		s.completeAppend(result.RequestId, convertStreamResult(result))
@@ -271,12 +279,12 @@ func (s *appendStream) abandonAppend(message *weirv1.StreamAppend, cause error) 
 	return errNoLeader
 }
 
-// isResponding reports whether the leader has sent a response within leaderCheckInterval. s may be nil.
+// isResponding reports whether the leader has sent a response recently; see silenceTime. s may be nil.
 func (s *appendStream) isResponding() bool {
 	if s == nil {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.responseTime) < leaderCheckInterval
+	return time.Now().Before(s.silenceTime)
 }

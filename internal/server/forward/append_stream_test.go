@@ -52,6 +52,7 @@ type leaderState struct {
 	streamResult           *weirv1.Error
 	unaryError             error
 	isSilent, hasNoClock   bool
+	isOverloaded           bool
 	localLeader            ids.NodeID
 	streamCount, pollCount int
 }
@@ -61,6 +62,7 @@ type fakeLeader struct {
 	weirv1.UnimplementedLogServiceServer
 	forwarder  *Forwarder
 	catalog    *catalog.State
+	log        catalog.Log
 	connection *grpc.ClientConn
 	startTime  time.Time
 
@@ -71,8 +73,8 @@ type fakeLeader struct {
 func newFakeLeader(t *testing.T) *fakeLeader {
 	nodes := []catalog.Node{{ID: leaderID, Name: "n1", Address: leaderAddress}, {ID: localID, Name: "n2"},
 		{ID: 3, Name: "n3"}}
-	log := catalog.NewLog(100, "payments", []ids.NodeID{leaderID, localID, 3})
 	l := &fakeLeader{
+		log:       catalog.NewLog(100, "payments", []ids.NodeID{leaderID, localID, 3}),
 		catalog:   catalog.NewState("test", nodes[0]).Apply(&catalog.Delta{PutNodes: nodes}),
 		startTime: time.Now().Add(-time.Hour),
 		state:     leaderState{attempts: map[uint64][]attempt{}, localLeader: leaderID},
@@ -94,7 +96,7 @@ func newFakeLeader(t *testing.T) *fakeLeader {
 	})
 	l.forwarder = New(Config{
 		Cluster: l, Codec: weirv1.Codec{}, Stopped: t.Context().Done(),
-		ResolveLog:     func(context.Context, string) (*catalog.Log, error) { return &log, nil },
+		ResolveLog:     func(context.Context, string) (*catalog.Log, error) { return &l.log, nil },
 		GetLocalLeader: func(ids.LogID) ids.NodeID { return l.getState().localLeader },
 	})
 	return l
@@ -145,7 +147,9 @@ func (l *fakeLeader) AppendStream(stream weirv1.LogService_AppendStreamServer) e
 	defer l.updateState(func(state *leaderState) { state.streamCount-- })
 	var results []*weirv1.AppendResult
 	for {
-		sendErr := stream.Send(&weirv1.AppendStreamResponse{NodeTimeMs: l.readClock(), Results: results})
+		sendErr := stream.Send(&weirv1.AppendStreamResponse{
+			NodeTimeMs: l.readClock(), Results: results, IsOverloaded: l.getState().isOverloaded,
+		})
 		request, err := stream.Recv()
 		results = nil
 		state := l.getState()
@@ -294,20 +298,59 @@ func TestStreamedAppendLeavesASilentLeader(t *testing.T) {
 }
 
 func TestDelayedAppendCausesNoProbeWhileItsLeaderResponds(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		lacksReplica, isOverloaded bool
+		responseInterval           time.Duration
+	}{
+		"follower":          {responseInterval: leaderCheckInterval / 2},
+		"no replica":        {lacksReplica: true, responseInterval: leaderCheckInterval / 2},
+		"overloaded leader": {isOverloaded: true, responseInterval: 5 * leaderCheckInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.RunParallel(t, func(t *testing.T) {
+				l := newFakeLeader(t)
+				if testCase.lacksReplica {
+					l.removeLocalReplica()
+				}
+				l.openStream(t, "")
+				// Each request still gets a response, without results.
+				l.updateState(func(state *leaderState) { state.isSilent, state.isOverloaded = true, testCase.isOverloaded })
+				var appends sync.WaitGroup
+				defer appends.Wait()
+				for offset := range uint64(20) {
+					appends.Go(func() {
+						_, err := l.forwardAppend(t.Context(), "", offset, 1)
+						assert.Equal(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ExtractError(err).GetCode())
+					})
+					time.Sleep(testCase.responseInterval)
+				}
+				require.Zero(t, l.getState().pollCount)
+			})
+		})
+	}
+}
+
+// removeLocalReplica leaves the leader in the cache, as a probe would.
+func (l *fakeLeader) removeLocalReplica() {
+	l.log = catalog.NewLog(l.log.ID, l.log.Name, []ids.NodeID{leaderID, 3})
+	l.updateState(func(state *leaderState) { state.localLeader = 0 })
+	l.forwarder.leaders.store(l.log.ID, leaderID)
+}
+
+func TestLeaderIsProbedAgainOnlyAfterItsSilence(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		l := newFakeLeader(t)
+		l.removeLocalReplica()
 		l.openStream(t, "")
-		// Each request still gets a response, without results.
-		l.updateState(func(state *leaderState) { state.isSilent = true })
-		var appends sync.WaitGroup
-		defer appends.Wait()
+		l.updateState(func(state *leaderState) { state.streamResult = &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_BUSY} })
 		for offset := range uint64(20) {
-			appends.Go(func() {
-				_, err := l.forwardAppend(t.Context(), "", offset, 1)
-				assert.Equal(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ExtractError(err).GetCode())
-			})
+			_, err := l.forwardAppend(t.Context(), "", offset, 1)
+			require.Equal(t, weirv1.ErrorCode_ERROR_CODE_BUSY, weirv1.ExtractError(err).GetCode())
 			time.Sleep(leaderCheckInterval / 2)
 		}
 		require.Zero(t, l.getState().pollCount)
+		time.Sleep(leaderCacheLifetime)
+		require.Zero(t, l.forwarder.leaders.load(l.log.ID))
 	})
 }

@@ -175,14 +175,13 @@ func (c Call[Response]) runAttempt(
 	var stream *appendStream
 	if c.sendOnStream != nil && isFirstAttempt {
 		var target *destination
-		target, stream = f.streams.acquire(ctx, &f.config, leader, connection)
+		target, stream = f.streams.acquire(ctx, f, leader, connection)
 		defer f.streams.release(target)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(leaderCheckInterval, func() {
-		f.waitWhileResponding(ctx, log.ID, leader, stream)
-		f.waitForNewLeader(ctx, log, leader)
+		f.waitForNewLeader(ctx, log, leader, stream)
 		cancel()
 	}).Stop()
 	if stream != nil {

@@ -14,23 +14,24 @@ import (
 const (
 	// leaderCheckInterval is how long a forwarded call waits for its answer before it looks for a new leader.
 	leaderCheckInterval = 100 * time.Millisecond
+	// overloadedSilence replaces it as the silence of a stream whose leader has reported an overload.
+	overloadedSilence = 600 * time.Millisecond
 	// A probe asks each replica every probeInterval, for up to probeTimeout.
 	probeInterval = 25 * time.Millisecond
 	probeTimeout  = 200 * time.Millisecond
 )
 
-// waitWhileResponding returns once stream, which may be nil, is silent, the local replica of log does not follow
-// leader, or ctx ends. Probes for each log that a busy leader has delayed would add to the load that delays them.
-func (f *Forwarder) waitWhileResponding(ctx context.Context, log ids.LogID, leader ids.NodeID, stream *appendStream) {
-	for ctx.Err() == nil && stream.isResponding() && f.config.GetLocalLeader(log) == leader {
-		timer.Wait(ctx, probeInterval)
-	}
-}
-
-// waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends.
-func (f *Forwarder) waitForNewLeader(ctx context.Context, log *catalog.Log, oldLeader ids.NodeID) {
+// waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends. It probes only while stream, which may be
+// nil, is silent or the local replica does not follow oldLeader. Probes for each log that a busy leader has delayed would add
+// to the load that delays them.
+func (f *Forwarder) waitForNewLeader(ctx context.Context, log *catalog.Log, oldLeader ids.NodeID, stream *appendStream) {
+	hasLocalReplica := log.ReplicaOn(f.config.Cluster.NodeID()) != 0
 	for leader := ids.NodeID(0); leader == 0 && ctx.Err() == nil; {
-		leader = f.probeLeader(ctx, log, oldLeader)
+		if stream.isResponding() && (!hasLocalReplica || f.config.GetLocalLeader(log.ID) == oldLeader) {
+			timer.Wait(ctx, leaderCheckInterval)
+		} else {
+			leader = f.probeLeader(ctx, log, oldLeader)
+		}
 	}
 }
 

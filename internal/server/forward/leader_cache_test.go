@@ -15,7 +15,7 @@ func TestLeaderCacheExpiresAndDetectsCollisions(t *testing.T) {
 		var cache leaderCache
 		cache.store(testLogID, 3)
 		require.Equal(t, ids.NodeID(3), cache.load(testLogID))
-		require.Zero(t, cache.load(testLogID+ids.LogID(len(cache))))
+		require.Zero(t, cache.load(testLogID+ids.LogID(len(cache.entries))))
 		time.Sleep(leaderCacheLifetime)
 		require.Zero(t, cache.load(testLogID))
 	})

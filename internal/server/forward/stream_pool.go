@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -39,7 +40,7 @@ type streamPool struct {
 
 // acquire counts an append of the incoming call in ctx, until the call of release. stream may be nil.
 func (p *streamPool) acquire(
-	ctx context.Context, config *Config, leader ids.NodeID, connection *grpc.ClientConn,
+	ctx context.Context, f *Forwarder, leader ids.NodeID, connection *grpc.ClientConn,
 ) (target *destination, stream *appendStream) {
 	key := destinationKey{leader: leader, authorization: security.GetAuthorization(ctx), connection: connection}
 	p.mutex.Lock()
@@ -54,8 +55,9 @@ func (p *streamPool) acquire(
 	}
 	target.appendCount++
 	if target.stream == nil && target.appendCount >= minStreamAppends {
-		target.stream = newAppendStream(config.Cluster.Catalog().NodeName(leader))
-		go p.runStream(security.ForwardToken(context.WithoutCancel(ctx)), config, target, target.stream)
+		target.stream = newAppendStream(f.config.Cluster.Catalog().NodeName(leader),
+			func(silenceTime time.Time) { f.leaders.extendEntries(leader, silenceTime) })
+		go p.runStream(security.ForwardToken(context.WithoutCancel(ctx)), &f.config, target, target.stream)
 	}
 	return target, target.stream
 }
