@@ -137,7 +137,7 @@ func (call *Call) TakeMessage(sizeBytes int) (takenBytes int) {
 	return takenBytes
 }
 
-// QueueDelay returns the least time for which the call's headers have waited for the CPU. call may be nil.
+// QueueDelay estimates the time for which the call's headers have waited for the CPU. call may be nil.
 func (call *Call) QueueDelay() time.Duration {
 	if call == nil {
 		return 0

@@ -61,9 +61,11 @@ type cpuAccount struct {
 	// queueDelay is the result of QueueDelay.
 	queueDelay atomic.Int64
 
-	// These belong to the goroutine that reads. backlogWait sums its waits since the unread bytes were known to be there.
-	backlogWait time.Duration
-	hasStarted  bool
+	// These belong to the goroutine that reads. A backlog is the bytes that the socket holds at one read, and the next one
+	// arrives while those are handled. backlogWait sums the waits since the current one began to arrive, and nextBacklogWait
+	// those since the next one did.
+	backlogWait, nextBacklogWait time.Duration
+	hasStarted                   bool
 	// grantTime is the end of the latest wait of readThenWait.
 	grantTime time.Time
 }
@@ -92,8 +94,8 @@ func (c *Connection) ChargeCall() {
 	c.cpu.unpaidCost.Add(int64(cost))
 }
 
-// QueueDelay returns the least time for which the bytes that were read last have waited for the CPU. It is
-// admission.MaxQueueDelay or more if they were shed. c may be nil.
+// QueueDelay returns the time for which the bytes that were read last have waited for the CPU, including the whole of the
+// wait during which they arrived. It is admission.MaxQueueDelay or more if they were shed. c may be nil.
 func (c *Connection) QueueDelay() time.Duration {
 	if c == nil {
 		return 0
@@ -133,6 +135,7 @@ func (c *Connection) acquireCPU(work cpusched.Work) (isLate bool) {
 	grant := c.limiter.CPU.Acquire(work)
 	c.cpu.isWaiting.Store(false)
 	c.cpu.backlogWait += grant.Wait
+	c.cpu.nextBacklogWait += grant.Wait
 	if grant.IsLate && work.Policy == cpusched.Shed {
 		c.cpu.backlogWait = max(c.cpu.backlogWait, admission.MaxQueueDelay)
 	}
@@ -178,12 +181,15 @@ func (c *Connection) chargeBytes(sizeBytes int) {
 // beginRead precedes each read of the socket. hasBacklog means that it will take bytes that were there at the last one.
 func (c *Connection) beginRead(hasBacklog bool) {
 	if !hasBacklog {
-		c.cpu.backlogWait = 0
+		c.cpu.backlogWait = c.cpu.nextBacklogWait
 	}
 	if time.Duration(c.cpu.unpaidCost.Load()) >= cpuSlice {
 		c.acquireCPU(c.describeWork())
 	}
 }
+
+// beginBacklog follows the read that has taken the size of a backlog.
+func (c *Connection) beginBacklog() { c.cpu.nextBacklogWait = 0 }
 
 // forgetWaits is for bytes that have arrived after all earlier waits.
 func (c *Connection) forgetWaits() { c.cpu.backlogWait = 0 }

@@ -114,3 +114,40 @@ func TestConnectionOfANodeIsNeverDeferred(t *testing.T) {
 	require.Equal(t, cpusched.Forwarded, work.Class)
 	require.Equal(t, cpusched.Wait, work.Policy)
 }
+
+func TestQueueDelayIncludesAWaitBetweenTwoReads(t *testing.T) {
+	core := new(switchedCore)
+	core.isIdle.Store(true)
+	sender, connection := connectToCore(t, core)
+	exchangeBytes := func(beforeRead func()) time.Duration {
+		_, err := sender.Write([]byte("call"))
+		require.NoError(t, err)
+		beforeRead()
+		_, err = connection.Read(make([]byte, 100))
+		require.NoError(t, err)
+		return connection.QueueDelay()
+	}
+	exchangeBytes(func() {})
+	core.isIdle.Store(false)
+	// The second call arrives while the connection waits in the middle of its first read's calls.
+	delay := exchangeBytes(func() {
+		var waiting errgroup.Group
+		waiting.Go(func() error {
+			for !core.isIdle.Load() {
+				connection.ChargeCall()
+				connection.YieldCPU()
+			}
+			return nil
+		})
+		require.Eventually(t, func() bool {
+			wasWaiting := connection.IsWaitingForCPU()
+			time.Sleep(2 * LongQueueDelay)
+			return wasWaiting && connection.IsWaitingForCPU()
+		}, time.Minute, time.Millisecond)
+		core.isIdle.Store(true)
+		require.NoError(t, waiting.Wait())
+	})
+	require.GreaterOrEqual(t, delay, LongQueueDelay)
+	sendTime := time.Now()
+	require.LessOrEqual(t, exchangeBytes(func() {}), time.Since(sendTime), "the next call has not waited")
+}

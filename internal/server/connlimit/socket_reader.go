@@ -86,7 +86,8 @@ func (r *socketReader) waitForData() error {
 // waitThenRead leaves the data in the socket while it waits for the CPU, so that the wait needs no buffer and the read
 // takes what has arrived meanwhile.
 func (r *socketReader) waitThenRead() error {
-	r.connection.beginRead(r.backlogBytes > 0)
+	hasBacklog := r.backlogBytes > 0
+	r.connection.beginRead(hasBacklog)
 	for {
 		if err := r.socket.Read(r.onReadable); err != nil {
 			return err
@@ -102,6 +103,9 @@ func (r *socketReader) waitThenRead() error {
 			return err
 		}
 		r.needsGrant = false
+	}
+	if !hasBacklog {
+		r.connection.beginBacklog()
 	}
 	r.connection.chargeRead(len(r.unread))
 	socket.WaitForReceiveRate(r.connection.Conn, len(r.unread))
