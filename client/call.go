@@ -34,6 +34,8 @@ func (c *Client) callLeader(
 ) error {
 	logRoute := &c.getProducer(log).route
 	startTime := c.getTime()
+	var slot retrySlot
+	defer slot.release(failedRetryPause)
 	for failureCount := 1; !c.closed.Load(); failureCount++ {
 		routeChanged := c.resolver.getChangeChannel()
 		selected, failure, _ := logRoute.selectTarget(startTime)
@@ -46,6 +48,7 @@ func (c *Client) callLeader(
 			overdueTimer.Stop()
 			selected.session.endCall()
 			if err == nil {
+				slot.release(0)
 				return nil
 			}
 			if ctx.Err() != nil {
@@ -69,7 +72,12 @@ func (c *Client) callLeader(
 			}
 		}
 		lastFailure.Store(failure)
-		if !waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1), routeChanged) {
+		slot.release(failedRetryPause)
+		mayRetry := waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1), routeChanged)
+		if mayRetry && failure.Code == weirv1.ErrorCode_ERROR_CODE_BUSY && selected.session != nil {
+			mayRetry = slot.acquire(ctx, selected.session.node)
+		}
+		if !mayRetry {
 			return logRoute.newTimeoutError(ctx.Err(), lastFailure.Load())
 		}
 	}

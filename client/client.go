@@ -149,7 +149,10 @@ func (c *Client) getNode(address string) *node {
 	defer c.nodesMutex.Unlock()
 	target := c.nodes[address]
 	if target == nil {
-		target = &node{client: c, address: address, demand: newSignal(), needsTrial: newSignal()}
+		target = &node{
+			client: c, address: address, demand: newSignal(), needsTrial: newSignal(),
+			busyRetries: make(chan struct{}, maxBusyRetries),
+		}
 		c.nodes[address] = target
 		c.nodeOrder = append(c.nodeOrder, target)
 		if !c.closed.Load() {

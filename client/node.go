@@ -39,6 +39,8 @@ type node struct {
 	// toleranceShift doubles the time after which a probe is late. It grows when a relayed session is late too, since
 	// the path was then not the cause. Without it, changes of path could interrupt a long transfer for ever.
 	toleranceShift atomic.Int32
+	// busyRetries has an element for each retrySlot that is held.
+	busyRetries chan struct{}
 }
 
 // getSession returns the live session. If there is none, it returns nil and starts to connect.
