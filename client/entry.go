@@ -118,6 +118,11 @@ func (e *entrySet) close() {
 
 func (e *entrySet) getMode() pathMode { return pathMode(e.mode.Load()) }
 
+func (e *entrySet) isOverloaded() bool {
+	primary := e.primary.Load()
+	return primary != nil && primary.isOverloaded()
+}
+
 // selectSession returns the primary session. If there is none, it starts to connect and says why.
 func (e *entrySet) selectSession() (*session, *weirv1.Error) {
 	if primary := e.primary.Load(); primary != nil {

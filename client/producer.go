@@ -161,7 +161,9 @@ func (p *producer) enqueueAppend(pending *pendingAppend) {
 	}
 	p.latestDeadline = max(p.latestDeadline, pending.deadline)
 	p.deadlineDisorder = max(p.deadlineDisorder, p.latestDeadline-pending.deadline)
-	if len(p.queue) > 0 {
+	// An overloaded node's latency makes appends overlap that are far apart. A registration for each of their logs would
+	// double its load.
+	if len(p.queue) > 1 || (len(p.queue) == 1 && !p.client.entries.isOverloaded()) {
 		p.numberedUntil = max(p.numberedUntil, pending.submitTime+pipelineMemory)
 	}
 	p.queue = append(p.queue, pending)
@@ -407,7 +409,7 @@ func (p *producer) handleTimer() {
 			wakeTime = min(wakeTime, pending.sendTime+probeTimeout)
 		}
 		if pending.inFlight {
-			// A retry would only queue behind an attempt that a slow link still carries.
+			// A retry would only queue behind an attempt that a slow link or an overloaded node still carries.
 			stallTime := max(pending.sendTime, time.Duration(p.target.session.transmitTime.Load())) + p.getStallTimeout()
 			stalled = stalled || now >= stallTime
 			wakeTime = min(wakeTime, stallTime)

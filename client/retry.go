@@ -220,7 +220,8 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 		isRedirected := failure.LeaderAddress != ""
 		if !p.target.session.isEntry.Load() {
 			isRedirected = p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
-		} else if !isRedirected {
+		} else if !isRedirected && (failure.Code != weirv1.ErrorCode_ERROR_CODE_TIMEOUT || !p.target.session.isOverloaded()) {
+			// The timeouts of an overload reach all publishers, whose handshakes would prolong it.
 			p.client.entries.reportFailure(p.target.session)
 		}
 		// The redirect that ends a long election needs no backoff. Two nodes that name each other do.

@@ -40,6 +40,13 @@ func (s *session) adjustOverloadInterval(isOverloaded bool) {
 	}
 }
 
+// isOverloaded reports whether the session's node is an entry node that has recently reported an overload.
+func (s *session) isOverloaded() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.overloadInterval > 0
+}
+
 // trySendInline sends one append without a wake-up of sendBatches, and without blocking. It needs the mutexes of the
 // append's producer and of the session, whose queue must be empty.
 func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSent bool) {

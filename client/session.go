@@ -75,7 +75,7 @@ type session struct {
 	// nextLogID is that of the latest response.
 	nextLogID atomic.Uint64
 	// transmitTime is the latest time.Duration at which the node responded while a probe had been on its way for the
-	// silence timeout. The appends before that probe were then still being transmitted.
+	// silence timeout, or as an overloaded entry node. The earlier appends were then still being transmitted or queued.
 	transmitTime atomic.Int64
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
 	recentBytes atomic.Int64
@@ -279,10 +279,11 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	now := s.node.client.getTime()
 	isFirst := !s.isConnected
 	s.clock.AddResponse(&response.otherFields, now)
-	if s.isProbing && s.probeAge >= s.node.client.config.silenceTimeout && !isFirst && !response.otherFields.IsOverloaded {
+	isTransmitting := s.isProbing && s.probeAge >= s.node.client.config.silenceTimeout && !isFirst && !response.otherFields.IsOverloaded
+	s.recordResponse(&response.otherFields)
+	if isTransmitting || s.overloadInterval > 0 {
 		s.transmitTime.Store(int64(now))
 	}
-	s.recordResponse(&response.otherFields)
 	for index := range response.results {
 		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
 	}

@@ -20,6 +20,8 @@ const (
 	// busyFactor multiplies the times after which results are probed and a probe is late, while the node is busy. Its
 	// delays reach all publishers at once, and their probes and handshakes would overload it for good.
 	busyFactor = 3
+	// overloadFactor replaces it while an entry node is overloaded. The heartbeats of such a node are over 500 ms apart.
+	overloadFactor = 6
 )
 
 func (n *node) getWatchdogInterval() time.Duration {
@@ -33,10 +35,14 @@ func (n *node) getLateness() time.Duration {
 
 // getDelayFactor needs the mutex.
 func (s *session) getDelayFactor() int {
-	if s.isNodeBusy {
+	switch {
+	case s.overloadInterval > 0:
+		return overloadFactor
+	case s.isNodeBusy:
 		return busyFactor
+	default:
+		return 1
 	}
-	return 1
 }
 
 // isProbeLate needs the mutex.
