@@ -255,4 +255,4 @@ has batch periods on a node with four threads.
 **2aa1b8a is incomplete, and this is not fixed.** Restore a single node from a copy and recover it, let clients read and create a log, and then
 restore the same copy and recover it again. A consumer from between the two skips the replacing record without an error. An append to the lost
 log is acknowledged, and stored in another log with the same ID. `Recovery.updateChecksum` and `applyCatalogRecovery` depend only on the restored state,
-so generations and log IDs repeat. Both need a random number that is recorded in `Recovery`.
+so generations and log IDs repeat. Both need a random number that is recorded in `Recovery`. It was [added later](bug-journal-1-repeated-recovery.md).
