@@ -34,6 +34,9 @@ The binary from `go install` with a local git URL ran the commands of the README
 | A restore to a time just after the log's undelete omitted a record, with a warning | Listed as a limit |
 | `weir backup verify` was silent for over 40 s while a leader could not upload | The docs state the wait |
 
+The README's two commands passed in a fresh clone of 4cc9a630 on two cores of a busy machine, with an empty environment, and only Go and Debian's shell and base utilities in `PATH`.
+The demo took 57 s with its compilation, and missed no append. The tests took 14.5 minutes. With Go alone in `PATH`, four tests failed for want of `sh` and `taskset`. They were left unchanged, because a Linux system normally has both.
+
 Left as it is: for a minute, failing uploads leave `weir status` healthy, with the error at the severity `info`. A repeated restore reports the logs as restored, with 0 B.
 
 ## Details that left the manual
