@@ -10,8 +10,8 @@ import (
 const (
 	// signalTimeout is how long an observation of the replicas stays in force.
 	signalTimeout = time.Second
-	// longInstallDuration is how long urgent recoveries may last before apply regains its whole share.
-	longInstallDuration = 2 * time.Second
+	// urgentQueueDivisor shortens the WAL's queue during urgent recoveries, each of which waits for it several times.
+	urgentQueueDivisor = 3
 	// On a disk that is no slower than its peers, apply may fall behind by 1/burstDeferralDivisor of a backlog limit. That
 	// covers what a log's nodes admit before they know their capacity, which the WAL alone commits twice as fast.
 	burstDeferralDivisor = 4
@@ -21,9 +21,9 @@ const (
 type diskShare struct {
 	// lacksBandwidth means that the disk has been saturated since the node became degraded.
 	lacksBandwidth bool
-	// The results of credit.Pool.TakeNeed, HasLongWALQueue and TakeUrgentRecovery count as true until these times.
-	needEndTime, queueEndTime, urgencyEndTime time.Duration
-	urgencyStartTime                          time.Duration
+	// The results of credit.Pool.TakeNeed, HasLongWALQueue, TakeUrgentRecovery and TakeSkippingBacklog count as true until
+	// these times.
+	needEndTime, queueEndTime, urgencyEndTime, skippingEndTime time.Duration
 	// quorumDelay is the highest result of credit.Pool.TakeQuorumDelay, until quorumDelayEndTime.
 	quorumDelay, quorumDelayEndTime time.Duration
 }
@@ -43,8 +43,7 @@ func (n *Node) findSyncLatency() time.Duration {
 // puts the replicas that quorums need first. Among equally slow disks, the leaders' admission bounds the queues.
 func (n *Node) shareDisk(bufferLimitBytes int64) {
 	state := &n.diskShare
-	state.lacksBandwidth = n.getHealth(n.config.NodeID).State == health.Degraded &&
-		(state.lacksBandwidth || n.disk.IsSaturated())
+	state.lacksBandwidth = n.getHealth(n.config.NodeID).State == health.Degraded && n.disk.IsSaturated()
 	// The slack ends well before the write buffer itself raises the share of apply.
 	maxDeferredBytes := bufferLimitBytes / 2
 	var walRate int64
@@ -53,7 +52,6 @@ func (n *Node) shareDisk(bufferLimitBytes int64) {
 	} else {
 		maxDeferredBytes = min(maxDeferredBytes, n.pool.Limits().ReplicaBacklog.Bytes/burstDeferralDivisor)
 	}
-	n.pool.SetWALRate(walRate)
 	bufferSlack := 2 - 2*float64(n.engine.BufferedBytes())/float64(max(maxDeferredBytes, 1))
 	slack := max(min(bufferSlack, n.pool.ComputeBacklogSlack()), 0)
 
@@ -65,16 +63,24 @@ func (n *Node) shareDisk(bufferLimitBytes int64) {
 		state.queueEndTime = now + signalTimeout
 	}
 	if n.pool.TakeUrgentRecovery() {
-		if now >= state.urgencyEndTime {
-			state.urgencyStartTime = now
-		}
 		state.urgencyEndTime = now + signalTimeout
 	}
-	// An install that takes long may be waiting for a sync batch that has other logs too.
-	if now < state.urgencyEndTime && state.urgencyEndTime-signalTimeout >= state.urgencyStartTime+longInstallDuration {
+	isRecovering := state.lacksBandwidth && now < state.urgencyEndTime
+	if isRecovering {
+		walRate /= urgentQueueDivisor
+	}
+	n.pool.SetWALRate(walRate)
+	if n.pool.TakeSkippingBacklog() {
+		state.skippingEndTime = now + signalTimeout
+	}
+	// The deferred writes of a follower that takes no entries would delay its tail.
+	if now < state.skippingEndTime && now >= state.needEndTime {
 		slack = 0
 	}
 	// Without slack the WAL cannot keep every replica current, and a snapshot does so with half of the bandwidth.
 	includesOthers := now < state.queueEndTime && (slack > 0 || now < state.needEndTime)
-	n.disk.SetYield(iosched.Yield{ApplySlack: slack, IncludesOthers: includesOthers, IsNeeded: now < state.needEndTime && slack > 0})
+	n.disk.SetYield(iosched.Yield{
+		ApplySlack: slack, IncludesOthers: includesOthers, IsDegraded: state.lacksBandwidth,
+		IsNeeded: isRecovering || (now < state.needEndTime && slack > 0),
+	})
 }

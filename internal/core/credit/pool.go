@@ -96,9 +96,9 @@ type Pool struct {
 	extraKeyBytes counter
 	// walRate is the argument of SetWALRate.
 	walRate counter
-	// These are the next results of TakeNeed, TakeUrgentRecovery and TakeQuorumDelay.
-	isNeeded, hasUrgentRecovery atomic.Bool
-	quorumDelay                 counter
+	// These are the next results of TakeNeed, TakeUrgentRecovery, TakeSkippingBacklog and TakeQuorumDelay.
+	isNeeded, hasUrgentRecovery, hasSkippingBacklog atomic.Bool
+	quorumDelay                                     counter
 }
 
 // NewPool returns the pool of a node with the given limits.

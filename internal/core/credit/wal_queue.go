@@ -16,7 +16,8 @@ const (
 	// Needed is a follower that its log's commits wait for.
 	Needed
 	// Proposed is for the entries that a Needed follower receives. Its leader has proposed them on the strength of an
-	// earlier advertisement, so refusing them would turn busy into timeouts.
+	// earlier advertisement, so refusing them would turn busy into timeouts. It is also for the committed entries that such
+	// a follower lacks, without which its log admits no append.
 	Proposed
 )
 
@@ -38,6 +39,9 @@ const defaultEntryBytes = 1 << 10
 // SetWALRate is for a disk that has less bandwidth than its node's replicas need. It limits their credit to what the
 // WAL writes in a short time at bytesPerSecond, and spaces their checkpoints. 0 ends that.
 func (p *Pool) SetWALRate(bytesPerSecond int64) { p.walRate.Store(bytesPerSecond) }
+
+// HasWALRate reports whether the last argument of SetWALRate was positive.
+func (p *Pool) HasWALRate() bool { return p.walRate.Load() > 0 }
 
 // HasLongWALQueue reports whether the queue of a slow disk has used half of the credit of Optional followers.
 func (p *Pool) HasLongWALQueue() bool {
@@ -63,6 +67,12 @@ func (p *Pool) ReportUrgentRecovery() { p.hasUrgentRecovery.Store(true) }
 
 // TakeUrgentRecovery reports whether ReportUrgentRecovery was called since the last call.
 func (p *Pool) TakeUrgentRecovery() bool { return p.hasUrgentRecovery.Swap(false) }
+
+// ReportSkippingBacklog records that a follower which takes no entries has a backlog, which would delay its tail.
+func (p *Pool) ReportSkippingBacklog() { p.hasSkippingBacklog.Store(true) }
+
+// TakeSkippingBacklog reports whether ReportSkippingBacklog was called since the last call.
+func (p *Pool) TakeSkippingBacklog() bool { return p.hasSkippingBacklog.Swap(false) }
 
 // LimitToWALRate lowers a result of FollowerCredit according to Pool.SetWALRate. Any entry fits while the queue has
 // room, however slow the disk is, so most of the limit is expressed in entries.

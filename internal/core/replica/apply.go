@@ -181,7 +181,7 @@ func (r *Replica) maybeRequestCheckpoint(now time.Duration) {
 		interval = min(interval, starvedCheckpointInterval)
 	}
 	dirty := r.getClientSize(a.checkpointIndex, a.appliedIndex)
-	hasPriority := dirty.PercentOf(r.limits.ReplicaBacklog) >= 100/checkpointDivisor
+	hasPriority := r.lag.isSkipping || dirty.PercentOf(r.limits.ReplicaBacklog) >= 100/checkpointDivisor
 	if hasPriority || r.isDue(now, a.dirtyTime+interval) {
 		a.isCheckpointRequested = true
 		r.host.RequestCheckpoint(hasPriority)

@@ -23,6 +23,8 @@ type creditState struct {
 	// isNeeded means that the log's commits wait for this replica, if it is slow. A follower learns that from each
 	// append. isReceiving is true while the core handles one.
 	isNeeded, isReceiving bool
+	// isUrgent is raft.FlagUrgent of the last append.
+	isUrgent bool
 	// advertised and useReserve belong to the last answer to the core.
 	advertised     raft.LogSize
 	useReserve     bool
@@ -61,7 +63,7 @@ func (r *Replica) isShortOfCredit(credit raft.LogSize) bool {
 
 func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
 	r.updateBacklog()
-	if r.awaitsHistory() || r.isReturning() {
+	if r.awaitsHistory() || r.isReturning() || r.lag.isSkipping {
 		return raft.LogSize{}
 	}
 	reserve := credit.NoReserve
@@ -97,7 +99,7 @@ func (r *Replica) getPriority() credit.Priority {
 	switch {
 	case !r.credit.isNeeded:
 		return credit.Optional
-	case r.credit.isReceiving:
+	case r.credit.isReceiving || r.lacksCommittedEntry():
 		return credit.Proposed
 	default:
 		return credit.Needed
@@ -107,9 +109,7 @@ func (r *Replica) getPriority() credit.Priority {
 // stepAppend passes a raft.MessageAppend to the core.
 func (r *Replica) stepAppend(message *raft.Message) {
 	r.credit.isNeeded = message.Flags.Has(raft.FlagUrgent) || message.Flags.Has(raft.FlagUseReserve)
-	if r.standby != nil {
-		r.standby.isUrgent = message.Flags.Has(raft.FlagUrgent)
-	}
+	r.credit.isUrgent = message.Flags.Has(raft.FlagUrgent)
 	r.credit.isReceiving = true
 	r.core.Step(r.host.Now(), message)
 	r.credit.isReceiving = false

@@ -40,7 +40,10 @@ type recoveryState struct {
 // updateRecovery keeps the host's transfer in step with what the leader has asked for.
 func (r *Replica) updateRecovery() {
 	state := &r.recovery
-	request := cmp.Or(r.core.Recovery(), r.planReturn())
+	// The core may still have the request of a former leader, which was not urgent.
+	planned := r.planReturn()
+	request := cmp.Or(r.core.Recovery(), planned)
+	request.Urgent = request.Urgent || planned.Urgent
 	leader := r.core.Leader()
 	if request.TargetIndex > 0 && !state.isPaused {
 		state.isPaused = true

@@ -87,6 +87,7 @@ type Replica struct {
 	membership  membershipState
 	maintenance maintenanceState
 	recovery    recoveryState
+	lag         lagState
 	stall       stallState
 	keyFiles    keyFileState
 
@@ -166,6 +167,7 @@ func (r *Replica) Flush() {
 	now := r.host.Now()
 	r.deadline = NoDeadline
 	r.updateStandby(now)
+	r.updateLag(now)
 	r.checkCredit(now)
 	if !r.state.RestoreKeys() {
 		r.scheduleTick(now)

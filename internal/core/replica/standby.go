@@ -48,8 +48,6 @@ type standbyState struct {
 	isActive bool
 	// isVoluntary means that the log is among the maxSpareStandbys busiest of those that lack history.
 	isVoluntary bool
-	// isUrgent is raft.FlagUrgent of the last append.
-	isUrgent bool
 	// followingRate is FillProgress.FillRate at the start of the standby.
 	followingRate float64
 	// gainTime is when the transfers last outran the writers. usefulTime is when they last did so by followingRate, or kept
@@ -126,7 +124,7 @@ func (r *Replica) maybeBeginStandby(now time.Duration, progress *FillProgress, w
 }
 
 // mayStandBy reports whether the log commits just as well without the replica, which could return with a tail.
-func (r *Replica) mayStandBy() bool { return !r.standby.isUrgent && r.hasHealthyPeersForStandby() }
+func (r *Replica) mayStandBy() bool { return !r.credit.isUrgent && r.hasHealthyPeersForStandby() }
 
 // hasHealthyPeersForStandby is mayStandBy without the leader's opinion.
 func (r *Replica) hasHealthyPeersForStandby() bool {
@@ -169,11 +167,11 @@ func (r *Replica) updateStandby(now time.Duration) {
 	}
 }
 
-// isReturning reports whether the replica skips what it has missed on standby. Its leader may not have paused it yet, and
-// would then send up to a checkpoint interval of entries before any new one.
+// isReturning reports whether the replica skips what it has missed on standby or on a slow disk. Its leader may not have paused it
+// yet, and would then send up to a checkpoint interval of entries before any new one.
 func (r *Replica) isReturning() bool {
-	return r.standby != nil && r.standby.returnDeadline != 0 && !r.standby.isActive && !r.isLeader() && r.allowsTail() &&
-		r.core.LeaderCommitIndex() > r.core.LastIndex()
+	hasLeftStandby := r.standby != nil && r.standby.returnDeadline != 0 && !r.standby.isActive
+	return (hasLeftStandby || (r.lag.isSkipping && r.credit.isUrgent)) && !r.isLeader() && r.allowsTail() && r.lacksCommittedEntry()
 }
 
 // planReturn returns the request for the tail of a replica that isReturning, or zero. The leader has committed its target.
@@ -186,6 +184,7 @@ func (r *Replica) planReturn() raft.SnapshotRequest {
 
 // finishReturn follows the installation of a snapshot.
 func (r *Replica) finishReturn() {
+	r.lag = lagState{}
 	if r.standby != nil {
 		r.standby.returnDeadline = 0
 	}

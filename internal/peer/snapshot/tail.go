@@ -18,6 +18,8 @@ const (
 	// A missing range is at least a segment's size divided by minSkipDivisor. With the default size, copying less costs the
 	// disk no more than the syncs of a range.
 	minSkipDivisor = 128
+	// minUrgentSkipBytes replaces that limit while commits wait. On a slow disk, the small lags of many logs add up to seconds.
+	minUrgentSkipBytes = 32 << 10
 	// maxTailKeys keeps a tail within one frame of the transport.
 	maxTailKeys = transport.MaxFrameBytes / 2 / sequencer.EncodedKeyBytes
 )
@@ -84,6 +86,9 @@ func (m *Manager) serveTail(stream *transport.Stream, body []byte) error {
 // shouldSkip reports whether the pull is to end with a tail, if the stream ends at endByte.
 func (p *servedPull) shouldSkip(endByte uint64) bool {
 	minSkippedBytes := cmp.Or(p.manager.config.SegmentBytes, sequencer.DefaultSegmentBytes) / minSkipDivisor
+	if p.request.Urgent {
+		minSkippedBytes = min(minSkippedBytes, minUrgentSkipBytes)
+	}
 	return p.allowsTail && endByte >= max(p.position.Byte, p.tailRequest.AcknowledgedByte)+minSkippedBytes
 }
 

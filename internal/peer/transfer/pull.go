@@ -114,8 +114,13 @@ func (e *Endpoint) receiveChunk(ctx context.Context, stream *transport.Stream, p
 		return func() error {
 			e.imports.addImports(1)
 			defer e.imports.addImports(-1)
-			// A chunk that has arrived is stored even after a cancellation.
-			err := e.config.Scheduler.Run(context.WithoutCancel(ctx), pull.Class, int64(len(chunk.Frames)),
+			// A chunk that has arrived is stored even after a cancellation. On a saturated disk that can take seconds, for which
+			// the urgent pull that replaces this one would wait.
+			waitContext := ctx
+			if !e.config.Scheduler.IsSaturated() {
+				waitContext = context.WithoutCancel(ctx)
+			}
+			err := e.config.Scheduler.Run(waitContext, pull.Class, int64(len(chunk.Frames)),
 				func() error { return pull.OnChunk(chunk, header.SourceTime) })
 			if err != nil {
 				stream.Close() // The reader may be waiting for the source.

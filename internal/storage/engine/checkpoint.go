@@ -224,6 +224,9 @@ func (c *checkpointer) startSyncBatches() {
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
 func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 	batch := c.directory.NewSyncBatch()
+	for _, job := range jobs {
+		c.setSyncBatch(job.log, batch)
+	}
 	synced := jobs[:0]
 	for _, job := range jobs {
 		if job.hasPriority {
@@ -260,7 +263,7 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 func (c *checkpointer) retryCheckpoint(job *checkpointJob, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	job.log.isCheckpointing = false
+	job.log.isCheckpointing, job.log.batch = false, nil
 	job.log.checkpointErr = cause
 	job.log.requestStalledTrim()
 	c.logChanged.Broadcast()
@@ -391,7 +394,7 @@ func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	log := job.log
-	log.isCheckpointing = false
+	log.isCheckpointing, log.batch = false, nil
 	log.durableIndex = max(log.durableIndex, job.index)
 	log.syncedImportBytes = job.importedBytes
 	if job.checkpoint != nil {

@@ -76,6 +76,8 @@ type appliedLog struct {
 	isOpening, isApplying, isCheckpointing bool
 	isInApplyQueue, isInSyncQueue          bool
 	needsCheckpoint, hasPriority           bool
+	// batch is the sync batch that has the log, or nil.
+	batch *store.SyncBatch
 	// isUrgent is the argument of SetUrgent.
 	isUrgent     bool
 	tasks        []task

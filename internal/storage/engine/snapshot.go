@@ -301,7 +301,7 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 	}
 	state.TrimmedOffset = 0
 	state.Generation, state.Extent.Start = target.Name().Generation, apply.PlanTrim(target, state.Sequencer.FirstOffset(), state.Extent.End)
-	if err := im.syncStore(target); err != nil {
+	if err := im.syncForInstall(log, target); err != nil {
 		return err
 	}
 	keys, err := state.LoadKeysFrom(target, firstKeyOffset)

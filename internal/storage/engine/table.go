@@ -122,7 +122,10 @@ func (t *logTable) logRemovalError(log *appliedLog, err error) {
 
 // syncStore makes target durable on the caller's goroutine.
 func (t *logTable) syncStore(target *store.Store) error {
-	batch := t.directory.NewSyncBatch()
+	return t.syncInBatch(t.directory.NewSyncBatch(), target)
+}
+
+func (t *logTable) syncInBatch(batch *store.SyncBatch, target *store.Store) error {
 	err := batch.Add(target)
 	if isOutOfResources(err) {
 		return err

@@ -107,7 +107,7 @@ func (im *importer) InstallTail(ctx context.Context, id ids.LogID, tail Tail, ac
 			return im.installState(log, state, firstKeyOffset, nil)
 		} else if end.Byte < acknowledged.Byte {
 			return fmt.Errorf("the tail of log %d starts at byte %d, before the acknowledged byte %d", id, end.Byte, acknowledged.Byte)
-		} else if err := errors.Join(target.CheckPosition(tail.Start), im.syncStore(target)); err != nil {
+		} else if err := errors.Join(target.CheckPosition(tail.Start), im.syncForInstall(log, target)); err != nil {
 			return err
 		}
 		err = target.Skip(state.Extent.End, state.AnnotateKeys(tail.Keys))

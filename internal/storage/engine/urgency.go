@@ -7,6 +7,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // maxBatchDuration is about the time for which the logs of one sync batch may occupy a saturated disk. An install waits
@@ -14,7 +15,7 @@ import (
 const maxBatchDuration = 250 * time.Millisecond
 
 // SetUrgent reports whether a log has no quorum before this replica has installed a snapshot. The writes and syncs of its
-// store then wait neither for the disk scheduler nor for other checkpoints. It does not block.
+// store then wait neither for the disk scheduler nor for other checkpoints, and neither does its sync batch. It does not block.
 func (c *checkpointer) SetUrgent(id ids.LogID, isUrgent bool) {
 	c.updateLog(id, func(log *appliedLog) {
 		if current := log.view.Load(); current != nil {
@@ -24,9 +25,30 @@ func (c *checkpointer) SetUrgent(id ids.LogID, isUrgent bool) {
 			c.syncQueues.remove(log)
 			log.isInSyncQueue = false
 		}
+		if isUrgent && log.batch != nil {
+			log.batch.Expedite()
+		}
 		log.isUrgent = isUrgent
 		c.scheduleCheckpoint(log)
 	})
+}
+
+// setSyncBatch records the batch that log waits for, or nil. It is expedited once any of its logs is urgent.
+func (t *logTable) setSyncBatch(log *appliedLog, batch *store.SyncBatch) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	log.batch = batch
+	if batch != nil && log.isUrgent {
+		batch.Expedite()
+	}
+}
+
+// syncForInstall is syncStore for a store of log, which is suspended.
+func (t *logTable) syncForInstall(log *appliedLog, target *store.Store) error {
+	batch := t.directory.NewSyncBatch()
+	t.setSyncBatch(log, batch)
+	defer t.setSyncBatch(log, nil)
+	return t.syncInBatch(batch, target)
 }
 
 // selectReplayClass returns the class of the next read of the unapplied entries of log id. They can be a whole backlog

@@ -20,7 +20,8 @@
 // minimum, so every request starts eventually. Requests of class WAL never wait.
 //
 // On a saturated disk (saturation.go), Apply gets only its minimum share. Scheduler.SetYield lowers that share while the
-// node can hold what apply has not written, and can make the other classes yield too.
+// node can hold what apply has not written, and can make the other classes yield too. On a degraded disk it also limits
+// the bytes that each class has in flight, however they have started.
 //
 // A request of SubmitRead also starts, one at a time, beside a sync that takes many times as long as such reads do.
 //

@@ -98,8 +98,11 @@ func (r *Request) Finish() {
 	case stateBesideSync:
 		s.hasReadBesideSync = false
 	}
-	if r.isRead && r.state != stateQueued && r.state != stateFinished {
-		s.readDuration = s.now.Sub(r.grantTime)
+	if r.state != stateQueued && r.state != stateFinished {
+		state.unfinishedBytes -= r.sizeBytes
+		if r.isRead {
+			s.readDuration = s.now.Sub(r.grantTime)
+		}
 	}
 	r.state = stateFinished
 	s.dispatchRequests()

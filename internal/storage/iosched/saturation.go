@@ -9,6 +9,9 @@ const (
 	minShareFactor = 0.1
 	// maxWriteDuration is about the longest that a group commit waits behind one write of Apply.
 	maxWriteDuration = 200 * time.Millisecond
+	// maxQueueDuration is for Yield.IsDegraded. A class exceeds it after queueTimeout, so a hung request blocks no other.
+	maxQueueDuration = 100 * time.Millisecond
+	queueTimeout     = time.Second
 	// neededDiskShare is for Yield.IsNeeded.
 	neededDiskShare = 0.1
 	// transferTimeConstant is that of the decay in transferMeter.
@@ -58,6 +61,9 @@ type Yield struct {
 	// IsNeeded means that quorums wait for the WAL of a disk that lacks bandwidth. The window then stays closed between two
 	// bursts too, and Snapshot earns neededDiskShare of the disk in place of its minimum rate, which may exceed all of it.
 	IsNeeded bool
+	// IsDegraded means that the disk has less bandwidth than its node needs. Each class then has at most maxQueueDuration of
+	// it in flight, or one request, because every step of an election or an install waits for the disk's whole queue.
+	IsDegraded bool
 }
 
 // SetYield replaces the Yield.
@@ -67,12 +73,12 @@ func (s *Scheduler) SetYield(yield Yield) {
 	s.yield = yield
 }
 
-// IsSaturated reports whether group commits take long for lack of bandwidth.
+// IsSaturated reports whether group commits take long for lack of bandwidth, or Yield.IsDegraded says that they will again.
 func (s *Scheduler) IsSaturated() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.advanceClock()
-	return s.computeTransferTime() > saturationDelay
+	return s.yield.IsDegraded || s.computeTransferTime() > saturationDelay
 }
 
 // IsApplyYielding reports whether the requests of Apply wait for the WAL. More of them would only lengthen that wait.
@@ -133,13 +139,23 @@ func (s *Scheduler) computeShareFactor(class Class) float64 {
 	return factor
 }
 
-// computeMinRate returns the bytes that class earns in a second.
+// computeMinRate returns the bytes that class earns in a second. Even a lowered policy may be much of a degraded disk.
 func (s *Scheduler) computeMinRate(class Class) float64 {
 	rate := policies[class].minRate * s.computeShareFactor(class)
-	if s.yield.IsNeeded && class == Snapshot && !s.isYielding(class) {
-		return neededDiskShare * s.transfer.computeRate()
+	shareRate := neededDiskShare * s.transfer.computeRate()
+	if s.yield.IsDegraded && s.isYielding(class) {
+		return min(rate, shareRate/2)
+	} else if s.yield.IsNeeded && class == Snapshot && !s.isYielding(class) {
+		return shareRate
 	}
 	return rate
+}
+
+// hasLongQueue reports whether the unfinished requests of class keep its next one from starting.
+func (s *Scheduler) hasLongQueue(class Class) bool {
+	state := &s.classes[class]
+	return s.yield.IsDegraded && s.now.Sub(state.grantTime) < queueTimeout &&
+		float64(state.unfinishedBytes) > s.transfer.computeRate()*maxQueueDuration.Seconds()
 }
 
 // isWindowClosed is false on an idle disk, where no group commit earns a minimum share.

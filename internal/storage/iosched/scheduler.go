@@ -74,6 +74,10 @@ type classState struct {
 	virtualTime float64
 	// inFlightBytes is the size of the class's unfinished requests in the window.
 	inFlightBytes int64
+	// unfinishedBytes also includes those that have started otherwise.
+	unfinishedBytes int64
+	// grantTime is that of the class's latest request to start.
+	grantTime time.Time
 }
 
 // intervalCounters accumulates the current control interval.
@@ -293,7 +297,7 @@ func (s *Scheduler) maybeEndInterval() {
 func (s *Scheduler) dispatchRequests() {
 	for class := range ClassCount {
 		state := &s.classes[class]
-		for len(state.queue) > 0 && (state.creditBytes > 0 || class == WAL) {
+		for len(state.queue) > 0 && (class == WAL || (state.creditBytes > 0 && !s.hasLongQueue(class))) {
 			state.creditBytes -= float64(state.queue[0].sizeBytes)
 			s.grantRequest(state, 0, stateOnMinShare)
 		}
@@ -336,7 +340,7 @@ func (s *Scheduler) selectClass() (selected Class, isFound bool) {
 	for class := range ClassCount {
 		state := &s.classes[class]
 		isExempt := state.inFlightBytes == 0 && (class == Apply || isBlocked)
-		if len(state.queue) == 0 || (isFull && !isExempt) || s.isYielding(class) || s.isWindowClosed() {
+		if len(state.queue) == 0 || (isFull && !isExempt) || s.isYielding(class) || s.isWindowClosed() || s.hasLongQueue(class) {
 			continue
 		}
 		if !isFound || state.virtualTime < s.classes[selected].virtualTime {
@@ -368,6 +372,8 @@ func (s *Scheduler) grantRequest(state *classState, position int, grantedState r
 	if request.class == Snapshot {
 		s.transfer.snapshotBytes += float64(request.sizeBytes)
 	}
+	state.unfinishedBytes += request.sizeBytes
+	state.grantTime = s.now
 	state.RequestCount++
 	state.SizeBytes += request.sizeBytes
 	state.QueueTime += s.now.Sub(request.submitTime)

@@ -306,3 +306,23 @@ func TestLatencyOfBusyDiskStaysNearTargetAfterProbes(t *testing.T) {
 	require.GreaterOrEqual(t, longest, c.computeTarget())
 	require.Less(t, longest, c.computeTarget()*115/100)
 }
+
+func TestClassKeepsAShortQueueOnADegradedDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		write := func() error {
+			time.Sleep(100 * time.Millisecond)
+			return nil
+		}
+		require.NoError(t, s.RunCommit(100_000, write, func() error { return nil }))
+		s.SetYield(Yield{IsDegraded: true})
+		first, second := s.Submit(Snapshot, 128<<10), s.Submit(Snapshot, 128<<10)
+		defer first.Finish()
+		defer second.Finish()
+		time.Sleep(queueTimeout / 2)
+		require.True(t, first.IsGranted())
+		require.False(t, second.IsGranted())
+		time.Sleep(queueTimeout)
+		require.True(t, second.IsGranted(), "a hung request must not block its class")
+	})
+}

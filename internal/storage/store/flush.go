@@ -21,7 +21,13 @@ func (s *Store) Flush() error {
 // SetUrgent makes the store's writes and syncs start without a wait for the disk scheduler, or ends that.
 func (s *Store) SetUrgent(isUrgent bool) {
 	s.writebackState.isUrgent.Store(isUrgent)
-	if request := s.writebackState.request.Load(); request != nil && isUrgent {
+	if isUrgent {
+		s.expediteWrite()
+	}
+}
+
+func (s *Store) expediteWrite() {
+	if request := s.writebackState.request.Load(); request != nil {
 		request.Expedite()
 	}
 }
@@ -32,7 +38,7 @@ func (s *Store) runWrite(sizeBytes uint64, write func() error) error {
 	defer request.Finish()
 	s.writebackState.request.Store(request)
 	defer s.writebackState.request.Store(nil)
-	if s.writebackState.isUrgent.Load() {
+	if batch := s.writebackState.batch.Load(); s.writebackState.isUrgent.Load() || (batch != nil && batch.isExpedited.Load()) {
 		request.Expedite()
 	}
 	<-request.Granted()

@@ -39,7 +39,7 @@ func (d *Directory) CanShareSync() bool {
 	return !d.sharedSync.isUnsupported.Load() && (resumeTime == nil || time.Now().After(*resumeTime))
 }
 
-// SyncBatch makes the frames of several stores durable together. One goroutine owns it.
+// SyncBatch makes the frames of several stores durable together. One goroutine owns it, but any may call Expedite.
 type SyncBatch struct {
 	directory *Directory
 	// class is that of the syncs. The writes are always iosched.Apply.
@@ -53,6 +53,11 @@ type SyncBatch struct {
 	// manifests have an unsynced header, and outdated holds the stores whose manifest may need an update after the sync.
 	manifests []*file
 	outdated  []*Store
+
+	isExpedited atomic.Bool
+	// flushing is the argument of the running Add, and request that of the latest sync.
+	flushing atomic.Pointer[Store]
+	request  atomic.Pointer[iosched.Request]
 }
 
 // segmentVersion is a segment as of its given writeCount.
@@ -68,9 +73,32 @@ func (d *Directory) NewSyncBatch() *SyncBatch { return &SyncBatch{directory: d, 
 // of the WAL, so it covers the writes, but not the syncs of a log whose backlog limit allows few bytes between two.
 func (b *SyncBatch) PrioritizeSyncs() { b.class = iosched.WAL }
 
+// Expedite lets the remaining writes and syncs start without a wait for the disk scheduler.
+func (b *SyncBatch) Expedite() {
+	b.isExpedited.Store(true)
+	if s := b.flushing.Load(); s != nil {
+		s.expediteWrite()
+	}
+	if request := b.request.Load(); request != nil {
+		request.Expedite()
+	}
+}
+
+func (b *SyncBatch) flushStore(s *Store) error {
+	b.flushing.Store(s)
+	defer b.flushing.Store(nil)
+	s.writebackState.batch.Store(b)
+	defer s.writebackState.batch.CompareAndSwap(b, nil)
+	// The flush may wait behind a write that is queued already.
+	if b.isExpedited.Load() {
+		s.expediteWrite()
+	}
+	return s.Flush()
+}
+
 // Add flushes s and adds the frames written before the call to the batch. Its errors are those of Store.Flush.
 func (b *SyncBatch) Add(s *Store) error {
-	if err := s.Flush(); err != nil {
+	if err := b.flushStore(s); err != nil {
 		return err
 	}
 	b.class = min(b.class, s.getWriteClass())
@@ -181,6 +209,10 @@ func (b *SyncBatch) syncFiles() error {
 // in flight, because a slow one mostly waits, and writes can pass it.
 func (b *SyncBatch) waitToSync(fileCount int) {
 	request := b.directory.options.Scheduler.Submit(b.class, int64(fsyncCostBytes+fileCount*vfs.BlockBytes))
+	b.request.Store(request)
+	if b.isExpedited.Load() {
+		request.Expedite()
+	}
 	<-request.Granted()
 	request.Finish()
 }

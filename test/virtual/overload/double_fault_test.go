@@ -13,7 +13,6 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -126,7 +125,6 @@ func TestLostZoneBesideAVerySlowDiskStopsNoLogForFiveSeconds(t *testing.T) {
 		time.Sleep(9 * time.Second)
 		c.Nodes[0].Disk.SetSpeed(disk.DefaultSpeed)
 		waitForResult()
-		longestWaitMs := waitForProbe().MaxMs
-		knownbug.ExpectFailure(t, "paused-slow-disk", func(t require.TestingT) { require.Less(t, longestWaitMs, 5000.0) })
+		require.Less(t, waitForProbe().MaxMs, 5000.0)
 	})
 }
