@@ -43,11 +43,8 @@ func TestDeadNodeIsReplacedWithinItsZoneAfterRepairAfter(t *testing.T) {
 	require.Equal(t, 200, m.countReplicas(1))
 
 	m.run(10 * time.Second)
-	require.Less(t, m.countReplicas(1), 200)
-	require.Zero(t, m.state.Log(ids.CatalogLog).ReplicaOn(1))
-
-	m.run(testRepairAfter)
 	require.Zero(t, m.countReplicas(1))
+	require.Zero(t, m.state.Log(ids.CatalogLog).ReplicaOn(1))
 	require.Equal(t, 600, m.countReplicas(4)+m.countReplicas(7))
 	m.requireSettled(3)
 }

@@ -4,7 +4,6 @@ package controller
 // has been absent for repairAfter and the replica on loan has the history. See journal/loans.md.
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -21,9 +20,6 @@ const MaxReturnDelay = time.Minute
 // The survivors cannot be expected to carry the load of 1/massLossDivisor of the nodes, if those are at least
 // minMassLossCount.
 const massLossDivisor, minMassLossCount = 4, 3
-
-// repairDoublingCount is for isFetchDue.
-const repairDoublingCount = 6
 
 // getAbsence returns for how long the node has not been reachable and healthy.
 func (r *round) getAbsence(node *nodeHistory) time.Duration {
@@ -92,19 +88,7 @@ func (p *replicaPlanner) planLoan(log *logHistory) bool {
 // the history may have a single reachable copy, and H1 would refuse another loan.
 func (p *replicaPlanner) canDeferHistory(log *logHistory, absent []ids.ReplicaID) bool {
 	isIntact := log.damagedNode == 0 && len(log.rollbackNodes) == 0
-	isFetchDue := func(voter ids.ReplicaID) bool { return p.isFetchDue(log.ID, voter) }
-	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, isFetchDue) && !p.isLoanBlocked(log, absent)
-}
-
-// isFetchDue reports whether the repair of the node of an absent replica has reached log. It begins at repairAfter with a few
-// logs, doubles their number repairDoublingCount times, and has all at twice repairAfter. A node that is slightly overdue thus
-// wastes few copies, and a repair that is limited by its disks takes hardly longer.
-func (r *round) isFetchDue(log ids.LogID, replica ids.ReplicaID) bool {
-	// The multiples of the golden ratio spread consecutive IDs evenly over [0, 1).
-	const goldenRatioMultiplier = 0x9e3779b97f4a7c15
-	quantile := float64(uint64(log)*goldenRatioMultiplier) / math.MaxUint64
-	delayFactor := 1 + max(1+math.Log2(quantile)/repairDoublingCount, 0)
-	return float64(r.getAbsence(r.getNode(replica.Node()))) >= delayFactor*float64(r.repairAfter)
+	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, p.isOverdue) && !p.isLoanBlocked(log, absent)
 }
 
 // isLoanBlocked reports whether a replica on loan has waited for lendAfter for a home voter that lacks history. The log needs

@@ -111,18 +111,8 @@ func TestLoanBecomesPermanentOnlyWithTheHistory(t *testing.T) {
 	m.down[9] = true
 	m.run(testRepairAfter + 90*time.Second)
 	require.Equal(t, replicaCount, m.countReplicas(9))
-	m.run(testRepairAfter + 15*time.Second)
+	m.run(15 * time.Second)
 	require.Zero(t, m.countReplicas(9))
-}
-
-func TestRepairBeginsWithFewLogs(t *testing.T) {
-	m := newModel(t, 9, 3, 600)
-	m.fetchRounds = 1
-	const repairAfter = 5 * time.Minute
-	m.controller = New(DefaultLendAfter, repairAfter)
-	m.down[1] = true
-	m.run(repairAfter * 3 / 2)
-	require.InDelta(t, 200/8, 200-m.countReplicas(1), 5)
 }
 
 func TestSecondLossStartsTheFetchAndThenAnotherLoan(t *testing.T) {
