@@ -224,8 +224,9 @@ func (c *checkpointer) startSyncBatches() {
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
 func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 	batch := c.directory.NewSyncBatch()
+	defer batch.Release()
 	for _, job := range jobs {
-		c.setSyncBatch(job.log, batch)
+		c.joinSyncBatch(job.log, batch)
 	}
 	synced := jobs[:0]
 	for _, job := range jobs {

@@ -43,9 +43,22 @@ func (t *logTable) setSyncBatch(log *appliedLog, batch *store.SyncBatch) {
 	}
 }
 
+// joinSyncBatch is setSyncBatch for a checkpoint of all stores of log.
+func (t *logTable) joinSyncBatch(log *appliedLog, batch *store.SyncBatch) {
+	if current := log.view.Load(); current != nil {
+		batch.Track(current.store)
+	}
+	if staged := log.staged.Load(); staged != nil {
+		batch.Track(staged)
+	}
+	t.setSyncBatch(log, batch)
+}
+
 // syncForInstall is syncStore for a store of log, which is suspended.
 func (t *logTable) syncForInstall(log *appliedLog, target *store.Store) error {
 	batch := t.directory.NewSyncBatch()
+	defer batch.Release()
+	batch.Track(target)
 	t.setSyncBatch(log, batch)
 	defer t.setSyncBatch(log, nil)
 	return t.syncInBatch(batch, target)

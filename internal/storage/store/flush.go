@@ -38,7 +38,7 @@ func (s *Store) runWrite(sizeBytes uint64, write func() error) error {
 	defer request.Finish()
 	s.writebackState.request.Store(request)
 	defer s.writebackState.request.Store(nil)
-	if batch := s.writebackState.batch.Load(); s.writebackState.isUrgent.Load() || (batch != nil && batch.isExpedited.Load()) {
+	if s.writebackState.isUrgent.Load() || s.writebackState.expeditedBatchCount.Load() > 0 {
 		request.Expedite()
 	}
 	<-request.Granted()

@@ -54,10 +54,7 @@ type SyncBatch struct {
 	manifests []*file
 	outdated  []*Store
 
-	isExpedited atomic.Bool
-	// flushing is the argument of the running Add, and request that of the latest sync.
-	flushing atomic.Pointer[Store]
-	request  atomic.Pointer[iosched.Request]
+	expediter expediter
 }
 
 // segmentVersion is a segment as of its given writeCount.
@@ -73,32 +70,9 @@ func (d *Directory) NewSyncBatch() *SyncBatch { return &SyncBatch{directory: d, 
 // of the WAL, so it covers the writes, but not the syncs of a log whose backlog limit allows few bytes between two.
 func (b *SyncBatch) PrioritizeSyncs() { b.class = iosched.WAL }
 
-// Expedite lets the remaining writes and syncs start without a wait for the disk scheduler.
-func (b *SyncBatch) Expedite() {
-	b.isExpedited.Store(true)
-	if s := b.flushing.Load(); s != nil {
-		s.expediteWrite()
-	}
-	if request := b.request.Load(); request != nil {
-		request.Expedite()
-	}
-}
-
-func (b *SyncBatch) flushStore(s *Store) error {
-	b.flushing.Store(s)
-	defer b.flushing.Store(nil)
-	s.writebackState.batch.Store(b)
-	defer s.writebackState.batch.CompareAndSwap(b, nil)
-	// The flush may wait behind a write that is queued already.
-	if b.isExpedited.Load() {
-		s.expediteWrite()
-	}
-	return s.Flush()
-}
-
 // Add flushes s and adds the frames written before the call to the batch. Its errors are those of Store.Flush.
 func (b *SyncBatch) Add(s *Store) error {
-	if err := b.flushStore(s); err != nil {
+	if err := s.Flush(); err != nil {
 		return err
 	}
 	b.class = min(b.class, s.getWriteClass())
@@ -209,10 +183,7 @@ func (b *SyncBatch) syncFiles() error {
 // in flight, because a slow one mostly waits, and writes can pass it.
 func (b *SyncBatch) waitToSync(fileCount int) {
 	request := b.directory.options.Scheduler.Submit(b.class, int64(fsyncCostBytes+fileCount*vfs.BlockBytes))
-	b.request.Store(request)
-	if b.isExpedited.Load() {
-		request.Expedite()
-	}
+	b.expediter.setRequest(request)
 	<-request.Granted()
 	request.Finish()
 }

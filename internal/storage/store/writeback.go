@@ -64,8 +64,8 @@ type writebackState struct {
 	sizeBytes atomic.Int64
 	// isUrgent is the argument of SetUrgent. It needs no mutex either.
 	isUrgent atomic.Bool
-	// batch is nil unless a SyncBatch waits for a flush of the store.
-	batch atomic.Pointer[SyncBatch]
+	// expeditedBatchCount is the number of expedited batches that track the store.
+	expeditedBatchCount atomic.Int32
 	// request is that of the running write, or nil.
 	request atomic.Pointer[iosched.Request]
 	// bufferedIndex is the index in writeback.buffered, and flushTime when pages were first added or last freed.
