@@ -134,7 +134,7 @@ whose hash identifies the log and the history. Nothing else is trusted, so the f
 
 The pages follow the order of the indexes' buckets, so a build holds 4 MiB and reads each bucket about once, whatever the number of keys. Calculated for records of 1 KiB, a group has 16 million keys and a filter of 32 MB.
 It accepts one absent key in 1,700, and one in 250 more through its 32-bit hash. So 250,000 segments take about 1,000 reads of filters and 1,200 of indexes. With records of 100 bytes the hash accepts 4% of the groups.
-Segments of real size, and a cold disk with that many, were not measured.
+Segments of real size were not measured.
 
 | `bench/history`: 1,004,000 segments, 278,000 local; a directory as the store, four cores, tmpfs, load average 83 on 32 cores | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -144,6 +144,9 @@ Segments of real size, and a cold disk with that many, were not measured.
 
 No append missed, with a p99 of at most 7 ms and CPU steal below 0.1%. The spread of the first lookup is not explained. In one profile of such a lookup, half of its time was in the kernel's `pread` of one index, while the new process
 was still touching its huge pages. A profile of the restart had a fifth of its CPU time in listing the directory. It no longer parses the names of the indexes, which was not timed by itself.
+
+One run on a shared virtual disk had 292,000 segments, all local, and dropped the files from the page cache before each lookup. It had no miss, a restart of 1.16 s, and lookups of 0.81 and 0.14 s. The inodes and the host's cache stayed warm.
+With groups of 32 KiB, 53 seeds built 12,000 filters and passed. The ordinary seeds are too short for one.
 
 An earlier run had only 150,000 local segments, because the program had guessed their size. A seal has the sequencer's state, which grows with the producers.
 
