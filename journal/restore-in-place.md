@@ -78,7 +78,8 @@ On 60 machines, with 10,000 active logs and 9,000 tail objects, only 3,700 logs 
 | Each of three voters read all frames | If they are in over 16 ranges, one does. The others copy its key files before they install the state, or read the frames after 20 s without any progress on their node |
 
 Six nodes in virtual time, with 30 logs in 150 tail objects, made 1,860 requests for them instead of 5,077: one for each directory on each node and for the plan, each range once, and each voter's checkpoint. The changes were not measured separately.
-That is about 2.1 million for the 60 machines.
+That is about 2.1 million for the 60 machines. Nine real nodes shared three cores with SeaweedFS, and restored 900 logs from 225 tail objects, for which the former cache of envelopes sufficed. In alternating runs they made 23,200 and 22,900 requests
+in 25 and 27 s, against 34,300 and 35,700 in 27 and 31 s.
 
 | Option that lost | Why |
 |---|---|
