@@ -67,7 +67,7 @@ second 450 by `OffsetsInitializer.timestamp`. Each cell is one run, on three wei
 | With timestamps alone (06bd5807) | Ten windows of 60, nine of them twice | Ten windows of 60 | 30, 60, 60 |
 | With metadata too | Ten windows of 60, each once | Ten windows of 60 | 30, 60, 60 |
 
-The Streams case takes 10 s, and is `TestKafkaStreamsEmitsEachBackfilledWindowOnce`.
+The Streams case takes 10 s, and is `TestKafkaStreamsEmitsEachBackfilledWindowOnce`. At e094f5b5, with compressed batches, Streams and Flink gave the results of the last row again.
 
 ## Independent test
 

@@ -63,6 +63,9 @@ later segments are unconnected, so the repeated command archives them once more 
 The salvage starts from the tail's state, which has the newest cursors, and limits its cursors, gaps, marks, key floor and uploads to the new end. The verification of the key files stops there too.
 Evicted records count for the older side. The first version required a local one, and so missed every node that evicts up to its range. Without a last frame, the total size is only an upper bound.
 
+unapplied-holder stays. Its holder has the end of the range only in WAL entries, and a source serves only applied frames. The receiver's hash would prove replayed ones,
+but every lagging source would then replay its backlog for each request of a fill. That was not built.
+
 ## Results
 
 Three processes and the load generator on four shared cores, with data on a tmpfs and default limits but 2 GiB of memory. One follower is killed, the history

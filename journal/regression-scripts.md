@@ -59,3 +59,8 @@ was kept, the 1,000 records were in an archive, and a read from the cursor repor
 That was older-records in the known issues. The recovery now [rolls the tail back](missing-ranges.md#the-rollback-of-a-tail).
 
 The test of that case stopped virtual time. A read repeated its view without a delay while the store had removed records whose trim the log had not yet committed. It now waits 1 ms.
+
+## With the rollback of a tail
+
+All 82 ran at 77ba4961, four at a time on three shared cores. 73 hold unchanged, including operator-5 and storage-4, and the same five in their replacements.
+So all 77 of ffa0747 hold, and kafka-log-8 too. journal-4, kafka-log-6, kafka-groups-3 and operator-11 fail as before. No case was repeated.
