@@ -34,13 +34,8 @@ func (set *Set) InspectReplica(
 	s := set.findShard(log)
 	deadline := set.computeDeadline(ctx)
 	request := &inspection{inspect: inspect, done: make(chan error, 1)}
-	if !s.inbox.addTargetedTask(nil, func() { s.startInspection(log, isLinearizable, deadline, request) }) {
+	if !s.inbox.addTask(func() { s.startInspection(log, isLinearizable, deadline, request) }) {
 		return ErrClosed
-	}
-	if isLinearizable {
-		set.loop.wakeForBarrier()
-	} else {
-		set.loop.wake()
 	}
 	select {
 	case err := <-request.done:

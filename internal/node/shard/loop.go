@@ -44,8 +44,6 @@ const (
 // that delivers inputs to an idle loop runs the iteration itself. The goroutine that sets loopOwned in state runs
 // iterations until it clears the bit or sends on handovers.
 type eventLoop struct {
-	// barrierWakeTime is the time.Duration at which wakeForBarrier last woke the loop.
-	barrierWakeTime atomic.Int64
 	set   *Set
 	state atomic.Uint32
 	// pendingWork estimates the inputs of the next iteration.
@@ -138,18 +136,6 @@ func (l *eventLoop) wake() {
 	if l.request() {
 		l.handovers <- struct{}{}
 	}
-}
-
-// wakeForBarrier is wake for a read barrier. While a busy node batches, those begin two iterations per period at most, and
-// the others share the next cycle. Each iteration sends its own messages to the followers.
-func (l *eventLoop) wakeForBarrier() {
-	period, now := l.load.getCyclePeriod(), l.set.now()
-	if period > 0 && l.load.isBusy.Load() && now-time.Duration(l.barrierWakeTime.Load()) < period/2 {
-		l.cycle.schedule(period)
-		return
-	}
-	l.barrierWakeTime.Store(int64(now))
-	l.wake()
 }
 
 // requestDeferredIteration is wake for an input that no client waits for. Under load it needs no iteration of its own.
