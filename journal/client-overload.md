@@ -86,3 +86,51 @@ All runs had three real one-core nodes with TLS, on a busy machine, and one Go `
   With a limit of 4,096 descriptors at 3,000/s, 360 to 880 appends/s still failed in each second until the run ended, 7 s after a freeze. The refusal now closes its connection, and the failures ended within 2 s of the freeze's end. Each side ran twice.
 - **Shedding.** At 3,000 and 3,500/s, a freeze of 1.5 s caused no `BUSY`. At 4,000/s, one of 2.5 s caused about 500 in two runs of four. At 7,500/s, near the limit, a cold start fell behind for 5 s in two runs of three, and in one of three with 20c15e00.
 - **Rate limits.** 900 Go clients shared a token that is limited to 500/s on each node. They got all of 1,000/s, and 1,500 of 4,000/s.
+
+## At full size
+
+Six one-core nodes and 3,000 publishers had a 32-core machine to themselves. Steal came in bursts of up to 26%, and the hosts of different series differed in speed, so only the pairs in one row compare.
+At bc95e110, 90,000/s were no overload any more (16 misses in 15 s). Real overloads showed three collapses that outlasted their cause, none of which the runs on three nodes had shown.
+
+| Load | Before | After |
+|---|---|---|
+| Go clients, 216,000/s | bc95e110: 39,000/s, falling to 15,000, and half of 18,000/s missed in the next 7 s | 87,800, 103,700 and 93,600/s |
+| Plain gRPC, 81,000/s | 11,700, 11,000 and 6,800/s, falling to 3,000; 69 to 89% of 9,000/s missed in the next 5 s | 26,900, 28,900 and 32,300/s; no miss from 1 s after the end |
+| 15,000 lookups/s | bc95e110: 38, 52 and 84% missed | [Below](#key-lookups) |
+
+The figures of [performance.md](../docs/performance.md#3000-publishers) are of 6c92df3d or a commit with the same fixes, with these exceptions. One ramp, the 12 publishers' highest rate and three restarts are of bc95e110.
+The run at 216,000/s and one of the gRPC runs had an earlier form of the limit on retries. The killed zone without TLS and the idle publishers had the shorter wait of [a frozen zone](#a-frozen-zone); at bc95e110 that zone caused no miss either.
+v0.3.0 ran with its own generator for the killed zone without TLS, the ramps, the 12 publishers and single appends, and otherwise with the current one, because its own cannot begin cold.
+
+### Go clients
+
+The causes were counted with three nodes on one core of a busy machine, 500 publishers and 33,000/s. Equal runs differed by a factor of two.
+
+| Cause | Fix | Gain |
+|---|---|---|
+| An append without a result for 1 s was repeated, 10,000 times a second. Each such timeout changed the entry node, and two changes opened a connection. A probe was late after 450 ms, although the heartbeats are 500 ms apart. Handshakes got 40% of the grants. | An overloaded entry node causes no repeat and no change, and is late after 900 ms (6c92df3d). | From 4,500/s to 6,100, 6,800 and 13,400; no connections beyond the standbys |
+| A link's round trip took 1 to 2 s, ahead of admission, which said `steady`. Each of its requests waited for a decoding slot behind the publishers. Those waited for the forwarder's mutex, which hides them from the run queue, while each tick looked up the leader of every unanswered append. | Links have their own slots, a tick looks each log up once, a publisher's results share a response, and requests grow in pooled buffers (9d059858; not measured apart). | 8,500 and 17,300/s; round trips of 0.2 to 0.4 s; nearly all misses `BUSY` |
+| At a latency of 1 s, most appends overlap another, and each pair of publisher and log registered: as many proposals as appends. | Under overload, a registration needs three overlapping appends (6c92df3d). | At full size, together with the fixes for gRPC: 73,100 instead of 43,100 of 108,000/s. None at 216,000/s, except that the misses ended after 2 s instead of 6 |
+
+### Plain gRPC
+
+Counted with four nodes on one core, 150 clients and 12,000/s.
+
+| Cause | Fix | Gain |
+|---|---|---|
+| A forwarded call that took over 100 ms probed the log's other replicas every 25 ms, if the node had no replica or the stream had once paused. The cache of leaders expired per log after 300 ms, so slow answers caused more probes. Three nodes have every replica, and hid most of this. | Probes run only while the leader is silent, and a cached leader lasts while its node answers (0e52377a). | With six nodes on the core, the first half gave 1,100 instead of 600/s. The second removed most remaining probes, but no timeouts |
+| Calls that arrived while their connection waited began with a delay of 0 at the next read. They were served over a second late, and about half of the commits were for callers that had left. | A backlog's delay includes the waits since the previous one's size was taken (c256442f). | The same goodput, 3,800/s. `BUSY` rose from 36 to 96% of the misses, which ended after 1 s instead of 3 |
+
+### Key lookups
+
+1. **Retries.** Each refused lookup was repeated every 150 ms, so the handshakes of a cold start began an overload that sustained itself. With a limit of 200 retries a second and node, 0 and 60 of 150,000 missed on a quiet host, and 54 and 28% with 9 and 6% of steal.
+   That limit would also have made 10,000 refused readers start in over 10 s. The limit is now 16 retries in progress (73d5d24a). With it 0.1, 3, 9, 11, 29 and 43% missed, at 0.8, 2, 12, 7, 15 and 1% of steal. The two forms were not compared on one host.
+2. **Read barriers share the cycles of a busy node** (119380f1, removed by 361c5041). It gained nothing: 6, 2 and 17% missed instead of 43, 0.1 and 11, and the appends' p99 was 101 to 223 ms instead of 75 to 364. The followers' answers wake the loop anyway.
+
+The nodes are at 95% of their core in this row, so it is a matter of cost. With 60 publishers, or half of the lookups, none missed. A lookup takes a system call for its request, its response and each follower. It also reads and
+decodes the whole index of the log's active segment, which was 6% of a node's profile after ten seconds, and grows with the segment. The retries after a timeout are not limited.
+
+### A frozen zone
+
+At 21,600/s, 4 s after a cold start, bc95e110 missed 0 to 9 appends in six runs, and the current code 0 to 4 in seven. Waiting 900 ms only after three reports of an overload gave 0 to 3 in six, and one worse recovery from 216,000/s, so it was dropped.
+Most first errors name a call that timed out on one node. The suspect is a lookup of a route by one of the first publishers, which begin without an entry node and ask the nodes in turn.

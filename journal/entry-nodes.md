@@ -96,8 +96,20 @@ All attempts by name now carry one bound on the log's ID, so a log that is newer
 
 ## Results
 
-[performance.md](../docs/performance.md#3000-publishers) has the table of 43e0ea1e. It includes the nodes' own changes, so only the comparison of the two designs above isolates the entry nodes.
+This is the table of 43e0ea1e; [later runs](client-overload.md#at-full-size) replace it. It includes the nodes' own changes, so only the comparison of the two designs above isolates the entry nodes.
 The pause before writes to an overloaded entry node (35e21410), the appends without a number and the sampled reports were not measured apart.
+
+| Case | v0.3.0 | With entry nodes |
+|---|---|---|
+| One zone is killed for 15 s, without TLS | 98% miss during the fault | No miss |
+| One zone is killed, frozen or cut off, at 18,000/s | Misses at that rate without a fault | No miss |
+| All publishers start at once | 82% miss in the first 20 s, with a frozen zone in 6 of them | Up to 511 misses in the first second; at 18,000/s, up to 6,000 in 2 s |
+| All publishers restart at once | | 22 to 1,424 misses in the first second, in seven runs |
+| All nodes lose power for 2 s | | No miss from 2 s after their start; from 3 s with 6,000 logs and five repeats |
+| The highest step of 5 s within a p99 of 50 ms | 9,000/s | 24,000/s. From 18,000/s on, some steps have a p99 above 100 ms. |
+| The highest step without a miss | 15,000/s | 54,000/s |
+| 90,000/s for 30 s | | 62,600/s are acknowledged. The p99 is still 400 ms in the fourth second after it. |
+| 30,000 idle publishers on twelve nodes | | 432 MiB, and 5 to 8% of a core after 40 s |
 
 | | ffa0747 | be775d43 | 43e0ea1e |
 |---|---|---|---|
@@ -133,6 +145,8 @@ Two more seeds then showed a client that alternated for good between two entry n
 so that an election costs no handshakes. Two failures within a second now cause one connection, with a pause that doubles up to a minute, because a log without a majority looks the same.
 
 ## Left
+
+The first and the last item [no longer show at full size](client-overload.md#at-full-size).
 
 - A restart of all publishers takes 1.2 to 2 s of handshakes on these nodes, and usually misses in its first second. Closing a client's other connections once one has answered (cec24802) showed no gain: 22, 601 and 1,424 misses, against 591, 1,016 and 421, with up to 3% of steal.
 - The rate within a p99 of 50 ms is a quarter of that with 12 publishers. Each append still has a read and a write of its own at its entry node, which were a third of a node's profile. Every second step has a high p99; the garbage collector is the suspect.
