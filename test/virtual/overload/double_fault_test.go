@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -112,19 +113,35 @@ func TestFollowerWithSlowApplyStaysInTheQuorum(t *testing.T) {
 	})
 }
 
+// measureWaitAfterLostZone limits a disk to bytesPerSecond at slowdownTime, and kills another zone at lossTime for 9 s. It returns
+// the longest wait of an append, in milliseconds.
+func measureWaitAfterLostZone(c *virtual.Cluster, logCount int, bytesPerSecond int64, slowdownTime, lossTime time.Duration) float64 {
+	load := newLoad(lossTime + 8*time.Second)
+	load.Logs = logCount
+	waitForResult := c.StartLoad(load)
+	probe := load
+	probe.Rate, probe.RecordBytes, probe.Deadline = 50, 100, time.Minute
+	waitForProbe := c.StartLoadFrom(c.NewClient("probe", client.WithAppendTimeout(probe.Deadline)), probe)
+	time.Sleep(slowdownTime)
+	limitDisk(c.Nodes[0], bytesPerSecond)
+	time.Sleep(lossTime - slowdownTime)
+	c.Nodes[1].Kill()
+	time.Sleep(9 * time.Second)
+	c.Nodes[0].Disk.SetSpeed(disk.DefaultSpeed)
+	waitForResult()
+	return waitForProbe().MaxMs
+}
+
 func TestLostZoneBesideAVerySlowDiskStopsNoLogForFiveSeconds(t *testing.T) {
 	virtual.Run(t, virtual.Options{Zones: []string{"a", "b", "c"}}, func(t *testing.T, c *virtual.Cluster) {
-		load := newLoad(17 * time.Second)
-		waitForResult := c.StartLoad(load)
-		probe := load
-		probe.Rate, probe.RecordBytes, probe.Deadline = 50, 100, time.Minute
-		waitForProbe := c.StartLoadFrom(c.NewClient("probe", client.WithAppendTimeout(probe.Deadline)), probe)
-		limitDisk(c.Nodes[0], 1.2e6)
-		time.Sleep(9 * time.Second)
-		c.Nodes[1].Kill()
-		time.Sleep(9 * time.Second)
-		c.Nodes[0].Disk.SetSpeed(disk.DefaultSpeed)
-		waitForResult()
-		require.Less(t, waitForProbe().MaxMs, 5000.0)
+		require.Less(t, measureWaitAfterLostZone(c, 24, 1.2e6, 0, 9*time.Second), 5000.0)
+	})
+}
+
+// The frames that were buffered while the disk was fast take it far longer than 5 s, and so do the entries that it lacks.
+func TestLostZoneBesideASlowDiskWithFullBuffersStopsNoLogForFiveSeconds(t *testing.T) {
+	virtual.Run(t, virtual.Options{Zones: []string{"a", "b", "c"}}, func(t *testing.T, c *virtual.Cluster) {
+		longestWaitMs := measureWaitAfterLostZone(c, 100, 0.6e6, 6*time.Second, 10*time.Second)
+		knownbug.ExpectFailure(t, "paused-slow-disk", func(t require.TestingT) { require.Less(t, longestWaitMs, 5000.0) })
 	})
 }
