@@ -77,7 +77,18 @@ That repair takes only 4 s in all, so the return comes after most of it. Faster 
 running fetches went on to the end of their pieces. Cancelling them gave the gain. The rest is copied before the node is back.
 
 A later run with 601 MB had copied 253 MB at the return, and 283 in the end. Three nodes of its zone receive at the full rate of their disks, so a quarter is copied 1.3 s into the repair. Only a slower
-start of every repair could meet the target at that size, and none was built.
+start of every repair could meet the target at that size.
+
+Commit 191f148c built one, and 0bcaae77 removed it. The fetches began at `--repair-after` with 1/64 of the logs, whose number doubled six times until twice that time. One run each, with about 600 MB:
+
+| Disks | Copied | Of that, by the return |
+|---|---|---|
+| 40 MB/s | 252 MB, or 42% | 228 MB |
+| 40 MB/s, with the slow start | 98 MB, or 16% | 95 MB |
+| 10 MB/s | 58 MB, or 10% | |
+
+It met the target by leaving the history on two copies for up to five more minutes, and changed what `--repair-after` means. Redundancy comes first, so the row is met only where the repair takes
+over four times as long as the node is late. Stopping the fetches even sooner could save only the 24 MB after the return.
 
 Two things cost more than before:
 

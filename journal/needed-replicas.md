@@ -140,13 +140,50 @@ In virtual time, six nodes took 2,000 appends/s of 2 KiB, and one disk had 1.5 M
 **Fixed: one write of 8 MB.** Between two bursts the disk did not count as saturated, so apply wrote a whole buffer at once, and every commit waited 5 s behind it. That missed 1,419 appends with the loss at second 20, and none now.
 A write is now at most 200 ms of the disk.
 
-**Open: the 11 s before the loans.** At second 7 the node has deferred 9 MB of apply, and lacks about 5 MB more. A paused replica must write the former before it installs a tail, and one that lags must write the latter. Either is
+**The 11 s before the loans; [since shortened](#bounding-both-debts).** At second 7 the node has deferred 9 MB of apply, and lacks about 5 MB more. A paused replica must write the former before it installs a tail, and one that lags must write the latter. Either is
 several seconds of that disk. Most pauses come only with the loss, because the new leaders have compacted what the old ones kept. The busiest logs wait longest, as the others' appends share the disk with their catch-up. A fix
 would have to bound both debts to about 2 s of the disk, by pausing and flushing replicas early, or to lend sooner.
 
 A later attempt, not kept, combined three changes: a needed follower that lags by over 60 ms of its disk takes a tail, urgent tails skip from 32 KiB on, and apply defers at most a second of the disk while the WAL's queue is long.
 The waits at seconds 3, 7 and 10 were 9.9, 10.2 to 11.7, and 10.9 s. Even with its whole share, apply kept 4.4 MB in the buffers of 100 logs and had 2 MB unapplied, and all urgent installs shared the disk, so most ended together.
 Lending sooner was not built: the wait is already 10 s for a loss at second 3.
+
+### Bounding both debts
+
+A needed follower must write either the entries that it lacks or, for a tail, the frames that it has deferred. So the disk allows at best the sum of each log's smaller debt. With 24 logs,
+2 MB/s and a disk of 1.2 MB/s, a fair share of the WAL makes that 3.6 MB or 3 s after 9 s, and it grows with time. The measured 12 s came from paying the larger debt, and from waits that wrote nothing.
+
+An entry that a lagging follower writes restores no spare, and only moves bytes from one debt to the other. Such a follower now stops, and pays its deferred frames before any second fault.
+
+Each row includes those above it; they were not measured apart. The columns are the longest waits in virtual time, with a loss 3 to 25 s into the fault, and 4 to 120 runs unless a cell has one figure.
+
+| Change | 24 logs, 1.2 MB/s | 200 logs, six nodes, 1.5 MB/s |
+|---|---|---|
+| None | 12.0 s | 8.1 to 12.5 s |
+| A follower that lags for a second stops, checkpoints, and takes a tail when needed. Urgent tails skip from 32 KiB on | 7.3 and 12.9 s | 8.9 s |
+| Each class has 100 ms of the disk in flight, and the WAL's queue is a third as long during urgent recoveries. An election had waited 3 s behind ordinary snapshots | 4.5 to 8.9 s | 5.7 to 7.8 s |
+| An urgent log expedites its whole sync batch. It had waited 5 s for the starved writes of other logs. That replaces the return of apply's share after 2 s | 4.1 to 12.3 s | 0.3 to 5.4 s |
+| A former leader's ordinary request no longer hides the urgency, and a cancelled pull drops the chunks that wait for a saturated disk | 2.0 to 12.1 s | 0.5 to 5.0 s |
+| An install's own sync is expedited too. A needed follower chooses the smaller debt, and its committed entries precede new appends. Yielding snapshots get at most a twentieth of the disk | Up to 4.7 s in 120 runs at second 9 | 2.9 to 4.3 s in 12 runs at second 3, before the last change |
+
+Without the priority of committed entries, the last cell was 4.0 to 8.3 s. Real processes then showed a wait of 19.5 s that virtual time had not: a checkpoint read its last block behind a flusher's
+starved write, before its store had joined the batch. A batch now tracks its stores from the start.
+
+**Open: buffers from before the fault.** The runs above slow the disk from the start. A healthy node holds up to a checkpoint interval of frames in memory, and a disk that then slows owes them too.
+In `double_fault.py` the backlog was 10 to 11 MiB at the loss, or over 7 s of that disk. Stopping early cannot pay that in time.
+
+| Longest wait | Before | After |
+|---|---|---|
+| `double_fault.py`, 1.5 MB/s, a zone lost 4 or 7 s later; two clusters on four cores | 9.8 and 9.9 s | 4.7, 5.4, 5.7 and 8.4 s |
+| Virtual, 100 logs, 6 s of load, then 1.8 MB/s, and the loss 4 s later; 3 runs | 5.9 to 8.2 s | 3.6 to 4.6 s |
+| The same with 1.2 MB/s, for a fault of 13 s; 3 and 7 runs | 12.7 to 13.8 s | 7.0 to 11.1 s |
+| The same with 3 MB/s; 3 runs | 0.3 to 1.0 s | 0.2 to 1.1 s, once with 33 `busy` |
+| Virtual, 3 MB/s, the loss after 100, 110 and 118 s, when the slack has ended | 13.5, 0.3 and 12.7 s | 9.4, 0.1 and 1.0 s |
+
+Only a tail that leaves the acknowledged entries in the WAL would be independent of that debt. It needs a snapshot record that keeps earlier entries, and was not built.
+
+With a disk of 3 MB/s, the kill, the rolling restart and the lost zone missed nothing. The catch-up missed none alone on four cores. With three clusters on them it missed 0, 0, 2, 58 and 76, against 16 and 75 before.
+The slow node now has 4 to 15 pauses by second 25 of that case, where it had none.
 
 ## A slow link that a quorum needs
 

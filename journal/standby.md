@@ -54,6 +54,9 @@ The rest above S/(R − W), 15 s, is mostly constant: a second of following afte
 
 On the second disk the replica then pauses every few seconds, and completes its history each time. The controller moves such a replica after `--repair-after`. 20 GB were not run: they need 110 GB of disk.
 
+On a heavily shared machine, 0.85 GB later took 34.6 s, or 2.4 ×, and 32.8 s before [the changes for slow disks](needed-replicas.md#bounding-both-debts). Both had a spare after 0.3 s and missed no append.
+Two runs ended unconverged at a limit of 12 GB of disk: 1.47 GB after 45 s, and 0.42 GB with `-disk-rate 51000000` after 76 s. Each is 1.8 times its ideal time.
+
 In `s2-second-fault` the leader is killed during the standby. Two runs missed 0 of 700,000 appends each, and the longest wait was 169 and 208 ms.
 
 Not built: staying on standby while only the standby itself cannot reach the other follower. By the arithmetic it would save an eighth of the time in `s2`, but every real failure of that follower would be noticed 300 ms later.
