@@ -88,6 +88,8 @@ func (w *workload) deleteAndRevive(log *logSpec) {
 		return err
 	})
 	var absent absence
+	log.changeCount.Add(1)
+	defer log.changeCount.Add(1)
 	absent.deletion = w.repeatUntil(log, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, func(ctx context.Context) error {
 		_, err := admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: log.name, LogId: logID})
 		return err

@@ -25,6 +25,7 @@ var (
 	isFullSize    = flag.Bool("full", false, "run for minutes against SeaweedFS, which needs weed in PATH, and enforce the promised times")
 	seed          = flag.Uint64("seed", 0, "seed of the nodes' faults")
 	faultDuration = flag.Duration("duration", 0, "duration of the faults before the restore (default with -full: 5m); a third of it follows")
+	loadFactor    = flag.Float64("load", 1, "with -full, a factor for the rate of all calls")
 	basePort      = flag.Int("base-port", 0, "first of 56 ports (default: free ones, and 24900 on for SeaweedFS)")
 	keptDirectory = flag.String("keep", "", "directory that keeps the nodes' data and diagnostic logs")
 	plantedDefect = flag.String("plant", "", "with -full, a defect that the check must report: lost-range or forgotten-key")
@@ -62,7 +63,7 @@ func (s *scenario) execute(r *fault.Run) {
 	s.startCluster(r, 0)
 	s.workload = &workload{
 		transcript: &transcript{logs: createLogs(r), originMillis: time.Now().UnixMilli()}, clients: newClients(r, r.AdminToken),
-		intervalFactor: fault.Select[time.Duration](r, 2, 1), samples: map[*logSpec][]observation{},
+		loadFactor: fault.Select(r, 0.5, *loadFactor), samples: map[*logSpec][]observation{},
 	}
 	s.start()
 	r.AddCleanup(s.stop)

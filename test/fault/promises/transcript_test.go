@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -34,6 +35,8 @@ type logSpec struct {
 	settings    *weirv1.LogSettings
 	// The operator repeatedly deletes a log with isUndeleted or isRecreated. One with isConditional gets only conditional appends.
 	isUndeleted, isRecreated, isConditional bool
+	// changeCount is odd from the start of a deletion until the log exists again.
+	changeCount atomic.Int64
 }
 
 func (l *logSpec) hasRetention() bool {

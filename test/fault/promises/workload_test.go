@@ -28,8 +28,8 @@ const (
 type workload struct {
 	*transcript
 	*clients
-	// intervalFactor multiplies the pause of each worker.
-	intervalFactor time.Duration
+	// loadFactor divides the pause of each worker.
+	loadFactor float64
 
 	// ctx ends the workers, but not their calls.
 	ctx     context.Context
@@ -83,7 +83,7 @@ func (w *workload) startWorkers(count int, meanInterval time.Duration, newStep f
 
 // pause returns false once the workload stops.
 func (w *workload) pause(meanInterval time.Duration) bool {
-	return sleep(w.ctx, rand.N(2*meanInterval*w.intervalFactor))
+	return sleep(w.ctx, time.Duration(2*rand.Float64()*float64(meanInterval)/w.loadFactor))
 }
 
 func sleep(ctx context.Context, duration time.Duration) (isComplete bool) {
@@ -379,6 +379,7 @@ func (w *workload) useCursor(log *logSpec) {
 
 func (w *workload) readCursor(log *logSpec, via string) (isRead bool) {
 	cursor := cursorCall{kind: history.CursorRead}
+	changeCount := log.changeCount.Load()
 	cursor.call = w.timeCall(log, via, callTimeout, func(ctx context.Context) (err error) {
 		if via == viaKafka {
 			cursor.offset, err = w.fetchKafkaOffset(ctx, log)
@@ -388,7 +389,8 @@ func (w *workload) readCursor(log *logSpec, via string) (isRead bool) {
 		cursor.offset = response.GetCursor().GetOffset()
 		return err
 	})
-	if cursor.failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND && !log.isUndeleted {
+	hasLogExisted := changeCount%2 == 0 && log.changeCount.Load() == changeCount
+	if cursor.failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND && hasLogExisted {
 		cursor.offset = history.AbsentCursor
 	} else if cursor.failure != nil {
 		return false
