@@ -27,7 +27,6 @@ var expectedReports = map[string]string{"lost-range": readableExpectation, "forg
 
 // listBuildFlags returns, for the defect forgotten-key, an overlay with which a log ignores the keys that are only in key files.
 func listBuildFlags(t *testing.T) []string {
-	flags := []string{"-ldflags=-X github.com/saltmarsh/weir/internal/app/config.evictionSwitch=on"}
 	if *plantedDefect != "" {
 		require.Contains(t, expectedReports, *plantedDefect)
 	}
@@ -38,7 +37,7 @@ func listBuildFlags(t *testing.T) []string {
 	const statement = "return key, s.IsKeyLive(&key)"
 	require.Contains(t, string(source), statement)
 	if *plantedDefect != "forgotten-key" {
-		return flags
+		return nil
 	}
 	directory := t.TempDir()
 	alteredPath, overlayPath := filepath.Join(directory, "altered.go"), filepath.Join(directory, "overlay.json")
@@ -46,7 +45,7 @@ func listBuildFlags(t *testing.T) []string {
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: alteredPath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return append(flags, "-overlay="+overlayPath)
+	return []string{"-overlay=" + overlayPath}
 }
 
 // removeEvictedRange deletes the segment objects that begin at offset 0 of the first log, and the tail objects, which have a second copy.
