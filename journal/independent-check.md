@@ -38,7 +38,7 @@ They are those of the requirements, the README and the manual. *Elsewhere* means
 | Outcomes (P3) | A refused append is never stored, and one with an unknown outcome at most once. No false `NOT_FOUND`, `OFFSET_OUT_OF_RANGE` or refusal of a valid call | Overload, fairness and rate limits. Kafka's errors all count as unknown. The 2 s deadline |
 | Bounds (P4) | Peak backlog, memory and WAL | S1 to S3 and the load at full size, 100,000 logs, entry nodes |
 | Availability (P5) | Every log resumes within 5 s of a single fault | Rolling restarts without a miss, regions, the time of a restart |
-| Idempotency keys | A repeat of any age returns its offset through any interface, and another payload is refused, also after retention, an undelete and the restore | Ages beyond 9 minutes, so the window's end. Late requests |
+| Idempotency keys | A repeat of any age returns its offset through any interface, and another payload is refused, also after retention, an undelete and the restore | Ages beyond 10 minutes, so the window's end. Late requests |
 | Conditions | An append lands at its expected offset, or gets the log's end | |
 | Reads | Pages and tails omit and repeat nothing. Seeks by the leader's and by Kafka's time. Lookups are complete and newest first. All of it also for evicted records | Size limits |
 | Cursors, groups | A cursor has its last value through all four interfaces. A member continues at a committed offset, not before an acknowledged one, and skips nothing | Deleted cursors, metadata, static members, clients other than franz-go |

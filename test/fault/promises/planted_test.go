@@ -52,8 +52,7 @@ func listBuildFlags(t *testing.T) []string {
 func (s *scenario) removeEvictedRange() {
 	r := s.run
 	log := s.logs[0]
-	evictedCount, _ := s.countEvictedRecords(log)
-	require.Positive(s.t, evictedCount)
+	require.Positive(s.t, s.countEvictedOffsets(log))
 	objects := storetest.OpenS3(s.t, s.store.endpoint, func(location *objectstore.Location, options *objectstore.Options) {
 		parsed, err := objectstore.ParseLocation(s.store.url, s.store.endpoint)
 		require.NoError(s.t, err)

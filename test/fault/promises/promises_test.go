@@ -26,6 +26,7 @@ var (
 	seed          = flag.Uint64("seed", 0, "seed of the nodes' faults")
 	faultDuration = flag.Duration("duration", 0, "duration of the faults before the restore (default with -full: 5m); a third of it follows")
 	loadFactor    = flag.Float64("load", 1, "with -full, a factor for the rate of all calls")
+	keepsHistory  = flag.Bool("keep-history", false, "give the nodes the default --local-history-bytes in place of 0")
 	basePort      = flag.Int("base-port", 0, "first of 56 ports (default: free ones, and 24900 on for SeaweedFS)")
 	keptDirectory = flag.String("keep", "", "directory that keeps the nodes' data and diagnostic logs")
 	plantedDefect = flag.String("plant", "", "with -full, a defect that the check must report: lost-range or forgotten-key")
@@ -100,7 +101,10 @@ func (s *scenario) startCluster(r *fault.Run, clusterIndex int) {
 	settings := fault.Settings{
 		NodeCount: fault.RandomNodeCount, Zones: []string{"a", "b", "c"}, Secure: true, Kafka: true,
 		BacklogLimitBytes: 2 * fault.MiB, BacklogLimitEntries: 1000, MemoryLimitBytes: 512 * fault.MiB,
-		Arguments: append(s.store.listNodeArguments(), "--segment-bytes=64KiB", "--local-history-bytes=0", "--lend-after=3s", "--repair-after=20s"),
+		Arguments: append(s.store.listNodeArguments(), "--segment-bytes=64KiB", "--lend-after=3s", "--repair-after=20s"),
+	}
+	if !*keepsHistory {
+		settings.Arguments = append(settings.Arguments, "--local-history-bytes=0")
 	}
 	if *basePort != 0 {
 		settings.BasePort = *basePort + storePortCount + clusterIndex*4*fault.RandomNodeCount
@@ -198,8 +202,9 @@ func (s *scenario) checkTranscript(period history.Period) {
 		loss, recordCount := c.measureRestoreLoss()
 		r.ExpectAtFullSize(loss <= 10*time.Second, "a lost cluster loses at most 10 s", "%v, %d records", loss, recordCount)
 	}
-	evictedCount, recordCount := s.countEvictedRecords(s.logs[0])
-	r.ExpectAtFullSize(evictedCount > 0, "every replica has evicted records", "%d of %d in %s", evictedCount, recordCount, s.logs[0].name)
+	if evictedCount := s.countEvictedOffsets(s.logs[0]); !*keepsHistory {
+		r.ExpectAtFullSize(evictedCount > 0, "every replica has evicted records", "%d offsets of %s", evictedCount, s.logs[0].name)
+	}
 	if *plantedDefect != "" {
 		return
 	}
@@ -217,13 +222,13 @@ func (s *scenario) checkTranscript(period history.Period) {
 	})
 }
 
-// countEvictedRecords returns the lowest count among the replicas of log, and the number of its records that were read.
-func (s *scenario) countEvictedRecords(log *logSpec) (evictedCount uint64, recordCount int) {
+// countEvictedOffsets returns the lowest count among the replicas of log.
+func (s *scenario) countEvictedOffsets(log *logSpec) (evictedCount uint64) {
 	evictedCount = math.MaxUint64
 	for _, replica := range s.describeLog(log).Replicas {
 		evictedCount = min(evictedCount, replica.EvictedOffsetCount)
 	}
-	return evictedCount, len(s.samples[log])
+	return evictedCount
 }
 
 const resumeLimit = 5 * time.Second
