@@ -69,4 +69,5 @@ Package `history` has its own tests for lost, duplicated, reordered and stale re
 | A restored log with retention never got its own copy, because the seal frame at its first offset was in no segment object | No loss. Its retention stopped, and `weir backup verify` failed for good | Fixed |
 | An undeleted log skipped 989 offsets after a deletion beside an isolated replica, and 10^14 in another run | None, but the manual promised the old end | The manual is corrected. The checker allows such a gap only at a deletion, and if no known record lies in it |
 | In a recreated log that is still empty, a read at the `first_offset` of the `NOT_FOUND` gets `OFFSET_OUT_OF_RANGE` | An explicit error. The manual says to start again from 0, which works | Unchanged. The checker's reader follows the manual |
+| A node that started from an old copy beside two cut-off nodes archived two logs that had moved away, and the cluster stayed `degraded` | None. That is [intended](bug-backups-2-moved-log.md), although the status says that those records "are in no log" | The check deletes archives of that cause, as an operator would, and still requires every record |
 | Kafka returns a committed offset at the start of a gap as its end | None | A mistake of the checker |

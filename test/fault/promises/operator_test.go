@@ -38,6 +38,7 @@ func (w *workload) startOperator(proxy *storetest.Proxy) (stop func()) {
 			repeat(time.Second, func() { refusalCount.Add(w.attemptDestruction(log)) })
 		}
 	}
+	repeat(2*time.Second, w.deleteArchivesOfOldDisks)
 	storeFaults := map[string]storetest.Fault{
 		"refuses": storetest.Reject(http.StatusServiceUnavailable, "SlowDown"), "hangs": storetest.Hang, "loses responses": storetest.LoseResponse,
 		"loses requests": storetest.LoseRequest,
@@ -56,6 +57,21 @@ func (w *workload) startOperator(proxy *storetest.Proxy) (stop func()) {
 		cancel()
 		actors.Wait()
 		r.Note("refusals of the protected log", "%d", refusalCount.Load())
+	}
+}
+
+// deleteArchivesOfOldDisks deletes what a node with an old disk keeps of a moved log, and what keeps the cluster degraded. The
+// transcript shows whether the log has those records.
+func (w *workload) deleteArchivesOfOldDisks() {
+	ctx, cancel := context.WithTimeout(w.run.Context(), callTimeout)
+	defer cancel()
+	admin := weirv1.NewAdminServiceClient(drawElement(w.connections))
+	status, _ := admin.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{OmitReplicas: true}, failFast) // The node may be down.
+	for _, archive := range status.GetStatus().GetArchives() {
+		if archive.Cause == "restore" {
+			_, err := admin.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: archive.Node, Id: archive.Id}, failFast)
+			w.run.Note("archive deleted", "%v, err=%v", archive, err)
+		}
 	}
 }
 
