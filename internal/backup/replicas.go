@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -55,6 +56,8 @@ type restorer struct {
 	waitingStates sync.Map
 	// progressTime is when the node has last installed a state, or added a log to waitingStates.
 	progressTime atomic.Pointer[time.Time]
+	// hasTimedOut means that keyReaderTimeout had passed when the current round began. The installs of that round do not end it.
+	hasTimedOut bool
 }
 
 func (s *restorer) restoreReplicas(ctx context.Context) {
@@ -125,6 +128,8 @@ func (s *restorer) restoreLogs(ctx context.Context, local *node.Node, logs []*ca
 	// The other voters wait for the logs whose keys this node reads.
 	ownLogs := slices.DeleteFunc(slices.Clone(logs), func(log *catalog.Log) bool { return !s.isKeyReader(log) })
 	logs = append(ownLogs, slices.DeleteFunc(logs, s.isKeyReader)...)
+	progressTime := s.progressTime.Load()
+	s.hasTimedOut = progressTime != nil && time.Since(*progressTime) >= keyReaderTimeout
 	var group errgroup.Group
 	group.SetLimit(restoreConcurrency)
 	readers := semaphore.NewWeighted(int64(s.computeReaderCount()) * readerBytes)
@@ -142,9 +147,14 @@ func (s *restorer) restoreLogs(ctx context.Context, local *node.Node, logs []*ca
 	return group.Wait()
 }
 
-// isKeyReader reports whether the node has the voter of log that collects its keys from the objects for the others.
 func (s *restorer) isKeyReader(log *catalog.Log) bool {
-	return log.Origin.Voters[uint64(log.ID)%uint64(len(log.Origin.Voters))].Node() == s.member.NodeID()
+	return selectKeyReader(log) == s.member.NodeID()
+}
+
+// selectKeyReader returns the node that collects the keys of log from the objects for the other voters. It hashes the name, because
+// the IDs of consecutive logs advance in step with the order of their voters.
+func selectKeyReader(log *catalog.Log) ids.NodeID {
+	return log.Origin.Voters[xxh3.HashString(log.Name)%uint64(len(log.Origin.Voters))].Node()
 }
 
 // prepareState returns the state of log, unless the replica should wait for the key files of another voter.
@@ -160,11 +170,12 @@ func (s *restorer) prepareState(ctx context.Context, local *node.Node, log *cata
 	}
 	if s.isKeyReader(log) || state.CountKeyRanges() <= maxUnsharedKeyRanges {
 		return state, nil
-	} else if !isWaiting {
-		s.progressTime.Store(new(time.Now()))
 	}
 	files, err := local.FindKeyFiles(log.ID)
-	if err == nil && !files.ImportRestored(ctx, describeKeyFiles(state)) && time.Since(*s.progressTime.Load()) < keyReaderTimeout {
+	if err == nil && !files.ImportRestored(ctx, describeKeyFiles(state)) && (!isWaiting || !s.hasTimedOut) {
+		if !isWaiting {
+			s.progressTime.Store(new(time.Now()))
+		}
 		s.waitingStates.Store(log.ID, state)
 		err = errAwaitsKeys
 	}

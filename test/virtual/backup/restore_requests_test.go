@@ -15,6 +15,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -23,14 +24,14 @@ import (
 const tailLogCount, tailRoundCount, tailValueBytes = 6, 20, 70_000
 
 // destroyClusterWithTails returns the logs of c, and an empty successor.
-func destroyClusterWithTails(t *testing.T, c *virtual.Cluster) (logs []string, successor *virtual.Cluster) {
-	for index := range tailLogCount {
+func destroyClusterWithTails(t *testing.T, c *virtual.Cluster, logCount, valueBytes int) (logs []string, successor *virtual.Cluster) {
+	for index := range logCount {
 		logs = append(logs, fmt.Sprint("log-", index))
 	}
 	c.CreateLogs(3, logs...)
 	for round := range tailRoundCount {
 		for _, log := range logs {
-			appendValues(t, c, log, round, round+1, tailValueBytes)
+			appendValues(t, c, log, round, round+1, valueBytes)
 		}
 		time.Sleep(6 * time.Second)
 	}
@@ -38,10 +39,10 @@ func destroyClusterWithTails(t *testing.T, c *virtual.Cluster) (logs []string, s
 	return logs, c.StartSuccessor()
 }
 
-func requireTailKeys(t *testing.T, c *virtual.Cluster, logs []string) {
+func requireTailKeys(t *testing.T, c *virtual.Cluster, logs []string, valueBytes int) {
 	for _, log := range logs {
 		for round := range tailRoundCount {
-			result, err := appendKeyed(t.Context(), c, log, createValue(log, round, tailValueBytes))
+			result, err := appendKeyed(t.Context(), c, log, createValue(log, round, valueBytes))
 			require.NoError(t, err)
 			require.True(t, result.Duplicate, "log=%s round=%d", log, round)
 		}
@@ -50,7 +51,7 @@ func requireTailKeys(t *testing.T, c *virtual.Cluster, logs []string) {
 
 func TestRestoreReadsEachTailRangeOnce(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, first *virtual.Cluster) {
-		logs, second := destroyClusterWithTails(t, first)
+		logs, second := destroyClusterWithTails(t, first, tailLogCount, tailValueBytes)
 		tails := selectObjects(first, "/tails/")
 		failingName := path.Base(slices.Sorted(maps.Keys(tails))[1])
 		var directoryCount, rangeCount, failureCount atomic.Int64
@@ -72,16 +73,30 @@ func TestRestoreReadsEachTailRangeOnce(t *testing.T) {
 		require.Empty(t, restore(t, second, &weirv1.RestoreRequest{}).Warnings)
 		require.EqualValues(t, (1+len(second.Nodes))*len(tails), directoryCount.Load(), "the plan and each node read each directory")
 		require.Less(t, rangeCount.Load(), int64(2*tailLogCount*tailRoundCount), "three voters share the ranges")
-		requireTailKeys(t, second, logs)
+		requireTailKeys(t, second, logs, tailValueBytes)
 		second.VerifyReplicas()
 	})
 }
 
 func TestVotersReadTheKeysThatAnotherCannot(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, first *virtual.Cluster) {
-		logs, second := destroyClusterWithTails(t, first)
+		logs, second := destroyClusterWithTails(t, first, tailLogCount, tailValueBytes)
 		second.Network.SetLinks([]string{second.Nodes[2].Name}, []string{virtual.ObjectStoreHost}, network.Conditions{IsDropping: true})
 		restore(t, second, &weirv1.RestoreRequest{})
-		requireTailKeys(t, second, logs)
+		requireTailKeys(t, second, logs, tailValueBytes)
+	})
+}
+
+// A node restores 128 replicas at a time. Those that it installs after the timeout must not start another timeout for the others.
+func TestVotersWaitOnceForTheKeysOfAllLogs(t *testing.T) {
+	machine.SkipLongTest(t)
+	const logCount, keyReaderTimeout = 480, 20 * time.Second
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, first *virtual.Cluster) {
+		logs, second := destroyClusterWithTails(t, first, logCount, 0)
+		second.Network.SetLinks([]string{second.Nodes[2].Name}, []string{virtual.ObjectStoreHost}, network.Conditions{IsDropping: true})
+		startTime := time.Now()
+		restore(t, second, &weirv1.RestoreRequest{})
+		require.Less(t, time.Since(startTime), 2*keyReaderTimeout)
+		requireTailKeys(t, second, logs[:tailLogCount], 0)
 	})
 }
