@@ -66,6 +66,9 @@ Evicted records count for the older side. The first version required a local one
 unapplied-holder stays. Its holder has the end of the range only in WAL entries, and a source serves only applied frames. The receiver's hash would prove replayed ones,
 but every lagging source would then replay its backlog for each request of a fill. That was not built.
 
+**Independent test**, in virtual time: a survivor with evicted history and a tail of 15 records lost its power before each write of the recovery, in 284 runs with two limits of local history. Each time the older records and their keys remained,
+the tail was in an archive, the other keys were stored again above all former offsets, and a restore of the recovered log agreed.
+
 ## Results
 
 Three processes and the load generator on four shared cores, with data on a tmpfs and default limits but 2 GiB of memory. One follower is killed, the history

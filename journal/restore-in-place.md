@@ -87,6 +87,14 @@ in 25 and 27 s, against 34,300 and 35,700 in 27 and 31 s.
 | The origin names its uploaders | A node's 500 logs come from all of them, unless the placement follows the source's |
 | Tail objects get a section with their keys | The best fix, since a key is 36 bytes of a frame of 1 KiB. It changes the format, and was not built |
 
+**Independent test.** Three real nodes restored nine logs, while a voter was killed, paused or erased, all were killed, two thirds of the store's requests failed, or a tail object was absent or damaged for 30 s. In virtual time, 29 restores had 56
+power losses. Every sampled key was a duplicate, also after changes of the leader. Two faults cost only time:
+
+| Found | Fix |
+|---|---|
+| Each install after the 20 s renewed them, so a node stopped waiting for only 128 logs at a time. With one of three nodes paused, 1,500 logs took 91 s | The timeout holds for a whole round. With both fixes they took 35 s, in one run each |
+| The reader was the log's ID modulo its voters, whose order rotates with that ID. Three nodes read 320, 160 and 0 logs | A hash of the name selects it |
+
 ## Independent test
 
 Real processes ran against SeaweedFS 4.18, behind a proxy that could drop all requests, delay them, refuse segment objects, or answer up to a third with 409, 503 or not at all. The checker compared each acknowledged record and offset, repeated

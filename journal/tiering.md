@@ -150,6 +150,9 @@ With groups of 32 KiB, 53 seeds built 12,000 filters and passed. The ordinary se
 
 An earlier run had only 150,000 local segments, because the program had guessed their size. A seal has the sequencer's state, which grows with the producers.
 
+**Independent test.** Four real nodes, with and without eviction, had their filters deleted, truncated, zeroed, reordered and swapped, among trims, moves, kills and changes of `--segment-bytes`. Over 7,000 lookups were all exact.
+With frames damaged on every replica, and their indexes and all filters deleted, lookups failed explicitly. They found those records once the frames were intact again.
+
 ## Requests
 
 [The estimate](backup.md#requests) had two GETs for each replica and object. A count shows three, for the envelope, the index and the frames. Each step of an eviction also reads the store's identity, and lists its objects unless
@@ -191,6 +194,9 @@ Those uploads took effect but failed for the leader, which then uploaded a longe
 The same run with both had 1,000 keyed appends/s of 1 KiB, and a proxy that let abandoned requests take effect: 42 of 409, 1,230 of 503 and 627 lost responses in 12,865 requests. None of 440,000 appends missed, with a p99 of 21 ms and no CPU steal.
 All were read back, and both verifications passed. Each node held 490 MB at the end of the outage, and evicted it. **The 211 segment objects had no gap and no overlap**, and no tail object was left. Three probes had not reached their day,
 and 11 of 188 key objects overlapped another, with which they expire. A leader now repeats a key object too, unless it has several parts; that was tested only in virtual time.
+
+**Independent test.** On three real nodes with `--local-history-bytes 0`, every PUT of a segment object got a 503 for 12 s at a time, and took effect at once or only after its repeat. Two runs each had two kills of the leader and two forced recoveries.
+All 12,500 records of each were read before and after the late PUTs, and after a restore.
 
 ## Lost and damaged objects
 
