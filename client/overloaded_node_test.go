@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/client/clienttest"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
@@ -158,5 +159,36 @@ func TestRetriesOfBusyLookupsAreFewUntilTheNodeServesThem(t *testing.T) {
 		lookups.Wait()
 		require.Less(t, refusalCount.Load(), int64(lookupCount*3/2))
 		require.Less(t, time.Since(endTime), 300*time.Millisecond)
+	})
+}
+
+func TestBusyLookupsOfOneLogDelayNoRetryOfAnother(t *testing.T) {
+	const lookupCount, otherLog = 300, "other"
+	bubble.RunParallel(t, func(t *testing.T) {
+		var otherAttemptCount atomic.Int64
+		refuseLookups := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			if lookup, isLookup := request.(*weirv1.LookupKeyRequest); isLookup && (lookup.Log == testLog || otherAttemptCount.Add(1) == 1) {
+				return nil, &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_BUSY, RetryAfterMs: 100}
+			}
+			return next(ctx, request)
+		}
+		cluster := startNodes(t, 1, grpc.UnaryInterceptor(refuseLookups))
+		cluster.CreateLogs(testLog, otherLog)
+		c := connectClient(t, cluster)
+		var lookups sync.WaitGroup
+		defer lookups.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range lookupCount {
+			lookups.Go(func() {
+				_, err := c.LookupKey(ctx, testLog, []byte("key"), 1)
+				assert.Error(t, err)
+			})
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		_, err := c.LookupKey(ctx, otherLog, []byte("key"), 1)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "shared-retries", func(t require.TestingT) { require.Less(t, time.Since(startTime), time.Second) })
 	})
 }

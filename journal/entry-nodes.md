@@ -173,3 +173,5 @@ The client could also connect again to the node that it had just replaced, and e
 | That, and the client prefers nodes that it has not tried for 5 s | 0 of 400, and the slowest took under 1.5 s |
 
 No hold at all was rejected without a run. If a log has really lost its majority, all its publishers would then repeat their appends every 50 ms. They now do so about three times as often as before.
+
+The [independent test of overload](client-overload.md#independent-test-of-these-changes) included this change, with up to two of five nodes faulty.

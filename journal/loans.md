@@ -143,3 +143,6 @@ a transfer that began again after the kill would repeat. The tests of the fetche
 `s2-whole` and `snapshot-outlasts-log` now have the former checks again, on a whole snapshot.
 With a tail, one run of `s2` at 40,000 appends/s and 0.6 GB, on four shared cores, had its spare after 0.3 s and missed no append. But its history took 92 s, which is 2.6 times
 S/(R − 2W), and the reported lag had not fallen after 3 s. That was not profiled.
+
+A later test covered the limit of 2,048 loans per lender. One of six real nodes with 10,000 logs was killed, and returned after 14 s with a memory limit of 512 MiB, or after 22 s with 320 MiB.
+None of 500 appends/s missed or was lost, the nodes used at most 376 and 247 MiB, and the cluster was healthy within 40 s of the return.

@@ -233,3 +233,11 @@ It was killed or lost power while it received snapshots, if any arrived. Other f
 
 Of 1.1 million acknowledged appends none was lost or moved, and none of 44,617 refused ones was stored. Every repeated key returned its offset. No replica passed its backlog limit,
 and each cluster became healthy and passed `weir verify`. The checker found both of two falsified outcomes. Logs waited for 3.7 s beside apply at 1 B/s, and for 8.4 s beside the disk of 1.2 MB/s, as described above.
+
+### Independent test of the bounds
+
+Three real nodes took 2 MB/s on 4 or 40 logs. In each of 16 rounds one disk was limited to between 1 and 3 MiB/s, a second node lost power after 7 s, and the other two 1 to 5 s later. In four rounds the last healthy node's disk was then erased.
+None of 137,000 acknowledged appends was lost, and `weir verify` passed. The first two nodes alone missed no append from 3 s after their start.
+
+`weir verify` reads in the class of client reads, which got 0.2 MB/s on nodes with alternately slow fsyncs. With fsyncs of 200 ms, about 30 MB took 6 s beside one such node. Beside two it had not ended after 25 s, and took 3.5 s once they were healthy.
+7c506e4f, before these bounds, had the same times. Each expired `--timeout` was reported as `stream terminated by RST_STREAM`.

@@ -108,3 +108,5 @@ The timeout is 150 ms for an urgent transfer and otherwise 3 s. It doubles with 
 
 On three real processes, a follower's disk hung beside a standby. If the standby's own disk limit ended with that fault, five runs each of the former and the new rule missed no append, with a longest latency of 231 to 294 ms and 249 to 277 ms.
 If it stayed at 3 W, four runs each missed 10 to 1,438 and 509 to 1,798 of about 16,000 while the history was fetched. That disk is too slow for the load; see `slow-spare`.
+
+An independent test looked for a livelock on real processes. Both sources had disks of 20 MiB/s, and their fsyncs took 400 ms in turn, for 0.4 or 1.5 s each. A node that had missed 32 MB was complete within 4 s of its start, and an erased one, which needed 100 MB, within 15 s. No append missed.
