@@ -140,7 +140,8 @@ Most first errors name a call that timed out on one node. The suspect is a looku
 400 Go clients used five real nodes as entry nodes, all on three shared cores. In two runs they offered 24,000 and 60,000 appends/s, half with keys, while a node was killed, frozen or cut off, or two lost power.
 Of 2.0 million acknowledged appends none was lost, repeated or reordered, and none of 31,000 refused ones was stored. No append missed from 2 s after the end of a fault. The client of ffa0747 missed and lost none of 375,000 appends beside a freeze, a power loss and a partition.
 
-- **A wrong guess: an overloaded entry node that is cut off keeps its publishers.** At 104,000/s, two runs missed 1,377 and 2 appends, and none from 3 s after the cut. With eddf70f0 they missed 9,543 and 24,666.
+- **A wrong guess: an overloaded entry node that is cut off keeps its publishers.** At 104,000/s, two runs missed 1,375 and 2 appends, and none from 3 s after the cut. With eddf70f0 they missed 9,543 and 24,666.
+  At 60,000/s three of four runs missed none. One of the new code shared its cores with another test, was overloaded before the cut, and missed 41,656 until 3 s after it.
 - **Forwarding without probes.** 32 callers sent unary appends through a node without a replica, while the leader lost only its followers, or its fsyncs took 6 s. None of 280,000 failed, and the slowest took 1.2 s.
 - **The retries of all logs share one queue per node. Open.** In virtual time, a lookup that was refused once took 0.6, 6.2 and 18.7 s beside 100, 1,000 and 3,000 that the node kept refusing for another log.
   A limit per log would not bound an overload of many logs. A queue that serves the logs in turn would do both, and was not built.
