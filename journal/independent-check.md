@@ -67,6 +67,7 @@ Package `history` has its own tests for lost, duplicated, reordered and stale re
 | Find | Effect | Result |
 |---|---|---|
 | A restored log with retention never got its own copy, because the seal frame at its first offset was in no segment object | No loss. Its retention stopped, and `weir backup verify` failed for good | Fixed |
+| After a leader's clock was 7.7 hours ahead for 2 s, a restore to a time kept 1,138 records, of which 491 had timestamps up to that time. It starts from the last checkpoint that was *captured* by then, whatever its timestamps. By reading, a clock that is behind makes later checkpoints qualify too | A wrong answer by the manual, and no loss | Open as `to-time-clock`. Timestamps stay in the future for hours after such a step, so a test of them would silently omit records from before the requested time. After a step, the check requires only that no record is missing |
 | An undeleted log skipped 989 offsets after a deletion beside an isolated replica, and 10^14 in another run | None, but the manual promised the old end | The manual is corrected. The checker allows such a gap only at a deletion, and if no known record lies in it |
 | In a recreated log that is still empty, a read at the `first_offset` of the `NOT_FOUND` gets `OFFSET_OUT_OF_RANGE` | An explicit error. The manual says to start again from 0, which works | Unchanged. The checker's reader follows the manual |
 | A node that started from an old copy beside two cut-off nodes archived two logs that had moved away, and the cluster stayed `degraded` | None. That is [intended](bug-backups-2-moved-log.md), although the status says that those records "are in no log" | The check deletes archives of that cause, as an operator would, and still requires every record |
