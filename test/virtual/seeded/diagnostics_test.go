@@ -5,6 +5,8 @@ package seeded
 import (
 	"context"
 	"fmt"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,4 +44,15 @@ func formatReplica(status *weirv1.ReplicaStatus) string {
 	return fmt.Sprintf("%s %s term=%d leader=%s last=%d commit=%d applied=%d backlog=%d source=%s lacks_history=%t stall=%s",
 		status.Role, status.State, status.Term, status.Leader, status.LastIndex, status.CommitIndex, status.AppliedIndex,
 		status.BacklogEntries, status.Recovery.GetSourceNode(), status.LacksHistory, status.StallCause)
+}
+
+// logTransferStacks logs where the goroutines of the transfers and the stores wait. It includes those of the seeds that run in parallel.
+func (s *scenario) logTransferStacks() {
+	var profile strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // A Builder never fails.
+	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
+		if strings.Contains(stack, "/peer/snapshot.") || strings.Contains(stack, "/peer/transfer.") || strings.Contains(stack, "/storage/engine.") {
+			s.t.Log(stack)
+		}
+	}
 }

@@ -193,6 +193,7 @@ func (s *scenario) logReplicasAfterFailure() {
 	if !s.t.Failed() {
 		return
 	}
+	s.logTransferStacks()
 	for _, node := range s.Nodes {
 		for _, replica := range s.listHostedReplicas(node) {
 			s.logEvent("ends with", "replica", replica)
