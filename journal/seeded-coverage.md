@@ -96,3 +96,11 @@ as [documented](../docs/recovery.md), and the test repeated the same call. It no
 A temporary action forced this case, and 24 seeds that drew from it and `change-retention` passed.
 
 The mutation "eviction becomes a trim" was found only at seeds 44 to 64 with the actions `heal` and `restart`, whose runs are too short to evict much. With `lose-object` it fails all of the first six seeds that evict, as it does with `lend-replica` and `repeat-keys`.
+
+## A needed replica waits for the object store
+
+Seed 1002340 with `-actions '(?i)recover|key|tail|loan|pause'` fails in every run: a node returns, another is killed, and a log takes no appends for over 7 s. A failed seed now logs the stacks of the transfers, which showed the cause.
+The others had evicted beyond the end of the returning replica, so its tail would remove its records. It first reads them back from their objects (H4), and the seed's store did not answer that request.
+
+Skipping the check for an urgent tail could remove the last intact copy, so the log waits. The fix is to keep those records, and let the evicted range follow them until the check has ended. That changes the store's layout, and was not built.
+The seeded check was not relaxed, so other seeds can meet this too. None did with the default actions.

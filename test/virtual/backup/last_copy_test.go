@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -207,5 +208,29 @@ func TestStatusReportsEvictedRecordsWithoutAStore(t *testing.T) {
 		status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Contains(t, status.String(), "uploaded-history")
+	})
+}
+
+func TestNeededReplicaReturnsWhileTheStoreIsDown(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		node := c.Nodes[2]
+		node.Stop()
+		node.Settings.LocalHistoryBytes = keepAllBytes
+		node.Start()
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 3)
+		skipLogEntries(t, c, node)
+		c.ObjectStore.SetFault(storetest.Reject(http.StatusServiceUnavailable, "SlowDown"))
+		c.Nodes[0].Kill()
+		c.Network.Heal()
+		appendRecord := func(ctx context.Context) error {
+			_, err := c.Client.Append(ctx, "log", client.Record{})
+			return err
+		}
+		err := virtual.Retry(t.Context(), 20*time.Second, appendRecord)
+		knownbug.ExpectFailure(t, "needed-replica-needs-store", func(t require.TestingT) { require.NoError(t, err) })
+
+		c.ObjectStore.SetFault(storetest.Forward)
+		c.WaitUntil("the log takes appends", appendRecord)
 	})
 }

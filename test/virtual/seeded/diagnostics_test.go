@@ -1,6 +1,6 @@
 package seeded
 
-// This file logs the states of the replicas, for the diagnosis of a failed seed.
+// This file logs the states of the replicas and their transfers, for the diagnosis of a failed seed.
 
 import (
 	"context"
