@@ -95,6 +95,8 @@ and now takes at most 1.4 s.
 as [documented](../docs/recovery.md), and the test repeated the same call. It now accepts that loss, if the log was moved. Each missing record that another copy had must still be in an archive, and the log may lack nothing else.
 A temporary action forced this case, and 24 seeds that drew from it and `change-retention` passed.
 
+**Seed 292** failed once because the test erased every replica of a log. It had chosen one to spare, which a move for a new node then took away. It now checks the survivors again after the crash.
+
 The mutation "eviction becomes a trim" was found only at seeds 44 to 64 with the actions `heal` and `restart`, whose runs are too short to evict much. With `lose-object` it fails all of the first six seeds that evict, as it does with `lend-replica` and `repeat-keys`.
 
 ## A needed replica waits for the object store

@@ -267,6 +267,12 @@ func (s *scenario) replaceLostMajority() {
 	}
 	survivors := slices.DeleteFunc(s.shuffleNodes(s.members), isLost)
 	e.crashBeforeErasure(lost, survivors)
+	// A move that balances the nodes may have taken the spared replica meanwhile.
+	if slices.ContainsFunc(e.changes, func(change forcedChange) bool { return change.erasedOffset == 0 }) {
+		s.logEvent("erases no disk, because the survivors have no record of a log")
+		s.restoreHealth()
+		return
+	}
 	for _, node := range lost {
 		node.Disk = disk.New()
 	}
