@@ -71,6 +71,11 @@ all 5,010 logs had a spare between 21 and 26 s after the kill of the controller'
 
 **The restore was quadratic in the nodes.** Each of the 60 read the directories of all 9,000 tail objects, and began again after one failed request. Twelve nodes had hidden that.
 
+## The second question for 60 machines
+
+The loans, the restore and the clients under overload have changed since, and eviction is released. Only the same 60 machines show what that gains at the peak, and whether the restore now ends. A shorter run at 40,000/s then shows
+whether the misses come from the faults or from the machines' capacity.
+
 ## The duration of the tests
 
 `go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
