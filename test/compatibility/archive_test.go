@@ -2,20 +2,32 @@ package compatibility
 
 import (
 	"archive/zip"
+	"encoding/json"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// answersFileName is the file in an archive that holds its answers as JSON.
-const answersFileName = "answers.json"
+const (
+	// answersFileName is the file in an archive that holds its answers as JSON.
+	answersFileName = "answers.json"
+	// From v0.4.0 on, an archive has the cluster's object store and its encryption key.
+	backupDirectoryName, backupKeyFileName = "backup", "backup.key"
+)
 
 // answers is what the cluster in an archive had answered when its nodes were killed.
 type answers struct {
 	Contents contents
 	// IdempotentAppends are acknowledged appends whose keys are still live.
 	IdempotentAppends []idempotentAppend
+	// DeletedEndOffsets has the next offset of each deleted log, below which a log of that name must not begin.
+	DeletedEndOffsets map[string]uint64
+	// Backup is the earlier state that the object store has, or nil without one.
+	Backup *answers `json:",omitempty"`
+	// BasePort is the first port of the nodes, whose addresses the stored catalog has. 0 means defaultBasePort.
+	BasePort int
 }
 
 type idempotentAppend struct {
@@ -34,11 +46,14 @@ func createArchive(t *testing.T, path, sourceDirectory string) {
 	require.NoError(t, file.Close())
 }
 
-func extractArchive(t *testing.T, path string) (outputDirectory string) {
+func extractArchive(t *testing.T, path string) (outputDirectory string, recorded answers) {
 	reader, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer reader.Close()
 	outputDirectory = t.TempDir()
 	require.NoError(t, os.CopyFS(outputDirectory, reader))
-	return outputDirectory
+	encoded, err := os.ReadFile(filepath.Join(outputDirectory, answersFileName))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(encoded, &recorded))
+	return outputDirectory, recorded
 }

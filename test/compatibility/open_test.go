@@ -1,8 +1,6 @@
 package compatibility
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/test/machine"
 )
 
@@ -36,13 +35,15 @@ func checkArchive(t *testing.T, path string) {
 	for _, survivor := range survivors {
 		t.Run(survivor, func(t *testing.T) { checkSurvivor(t, path, survivor) })
 	}
+	if directory, expected := extractArchive(t, path); expected.Backup != nil {
+		t.Run("restore", func(t *testing.T) { checkRestore(t, directory, *expected.Backup) })
+	}
 }
 
 // recoverLog continues log from its replica on survivor, or from its only one, once every replica runs.
 func (c *testCluster) recoverLog(log, survivor string) {
 	waitUntil(c.t, func(t *assert.CollectT) {
-		description, err := c.Admin().DescribeLog(c.ctx, &weirv1.DescribeLogRequest{Name: log})
-		require.NoError(t, err)
+		description := c.describeLog(t, log)
 		require.Contains(t, description.Problem, "waiting for an operator")
 		if len(description.Replicas) == 1 {
 			survivor = ""
@@ -53,16 +54,16 @@ func (c *testCluster) recoverLog(log, survivor string) {
 }
 
 func checkSurvivor(t *testing.T, path, survivor string) {
-	directory := extractArchive(t, path)
-	encoded, err := os.ReadFile(filepath.Join(directory, answersFileName))
-	require.NoError(t, err)
-	var expected answers
-	require.NoError(t, json.Unmarshal(encoded, &expected))
+	directory, expected := extractArchive(t, path)
 	if filepath.Base(path) == "v0.1.0.zip" {
 		addCursorGrants(expected.Contents.Tokens)
 	}
 
-	c := startCluster(t, directory)
+	options := devcluster.Options{Directory: directory, BasePort: expected.BasePort}
+	if expected.Backup != nil {
+		options.NodeArguments = append(listBackupArguments(directory), smallSegmentsArgument)
+	}
+	c := startCluster(t, options)
 	c.recoverLog("_catalog", survivor)
 	for name := range expected.Contents.Logs {
 		c.recoverLog(name, survivor)
@@ -72,11 +73,8 @@ func checkSurvivor(t *testing.T, path, survivor string) {
 	c.requireContents(expected.Contents)
 	c.waitForConversion()
 	c.requireContents(expected.Contents)
-	for _, original := range expected.IdempotentAppends {
-		result, err := c.AppendBatch(c.ctx, original.Log, original.createBatch())
-		require.NoError(t, err)
-		require.Equal(t, client.AppendResult{Offset: original.Offset, Duplicate: true}, result, "%+v", original)
-	}
+	c.requireDuplicates(expected.IdempotentAppends)
+	c.recreateLogs(expected.DeletedEndOffsets)
 	for name, log := range expected.Contents.Logs {
 		var nextOffset uint64
 		if len(log.Records) > 0 {
@@ -88,10 +86,29 @@ func checkSurvivor(t *testing.T, path, survivor string) {
 		require.NoError(t, err, name)
 	}
 	c.requireEqualReplicas()
-	for _, node := range c.nodes {
+	for _, node := range c.cluster.Nodes {
 		metrics, err := node.FetchHTTP(c.ctx, "/metrics")
 		require.NoError(t, err)
 		require.Contains(t, string(metrics), "\nweir_store_repaired_bytes_total 0\n", node.Name)
+	}
+}
+
+func (c *testCluster) requireDuplicates(originals []idempotentAppend) {
+	for _, original := range originals {
+		result, err := c.AppendBatch(c.ctx, original.Log, original.createBatch())
+		require.NoError(c.t, err)
+		require.Equal(c.t, client.AppendResult{Offset: original.Offset, Duplicate: true}, result, "%+v", original)
+	}
+}
+
+// recreateLogs creates each log of endOffsets and appends a record, whose offset its predecessor must not have used.
+func (c *testCluster) recreateLogs(endOffsets map[string]uint64) {
+	for name, endOffset := range endOffsets {
+		_, err := c.Admin().CreateLogs(c.ctx, &weirv1.CreateLogsRequest{Names: []string{name}})
+		require.NoError(c.t, err)
+		result, err := c.Append(c.ctx, name, client.Record{Value: []byte("recreated")})
+		require.NoError(c.t, err)
+		require.GreaterOrEqual(c.t, result.Offset, endOffset, name)
 	}
 }
 
@@ -103,7 +120,7 @@ func (c *testCluster) requireContents(expected contents) {
 }
 
 func (c *testCluster) waitForConversion() {
-	for _, node := range c.nodes {
+	for _, node := range c.cluster.Nodes {
 		waitUntil(c.t, func(t *assert.CollectT) {
 			metrics, err := node.FetchHTTP(c.ctx, "/metrics")
 			require.NoError(t, err)
