@@ -110,7 +110,29 @@ The later changes were measured with two clusters at the same time on the same c
 
 ## Result
 
-Commit 20ee0604 has these changes, [polled lanes](polled-lanes.md) and [the released processor](io-uring.md). [The manual](../docs/performance.md#cpu-time-per-append) has its runs.
+Commit 20ee0604 has these changes, [polled lanes](polled-lanes.md) and [the released processor](io-uring.md). Its three runs alternated with ffa0747, at up to 2% of steal and without a miss. A cell has the median and the range, and *v0.4.0* is that commit unless stated.
+
+| Nodes; appends/s | v0.3.0: CPU, µs | p50; p99 in ms | v0.4.0: CPU, µs | p50; p99 in ms |
+|---|---|---|---|---|
+| 12; 60,000 from 10 publishers | 255 (244 to 259) | 3.6; 23 (14 to 24) | 81 (77 to 83) | 10.7; 17 (16 to 17) |
+| 12; 60,000 from 300 new publishers | 256 (254 to 257) | 14; 100 (73 to 127) | 130 (126 to 130) | 14; 31 (28 to 35) |
+| 12; 8,000 from 10 publishers | 700 (667 to 772) | 1.8; 6.9 (6.8 to 14) | 279 (271 to 283) | 10.4; **14** (14 to 17) |
+| 3; 40,000 | 111 (111 to 115) | 2.2; 5.2 (5.1 to 5.6) | 49 (47 to 51) | 5.8; **9.5** (9.4 to 9.5) |
+
+| The last row otherwise, at 3e18fcbb; two runs of v0.3.0 | v0.3.0: CPU, µs | p50; p99 in ms | v0.4.0: CPU, µs | p50; p99 in ms |
+|---|---|---|---|---|
+| Unary gRPC | 264 | 2.5; 7.4 | 141 (135 to 152) | 8.2; 22 (21 to 25) |
+| HTTP | 323 and 325 | 3.6; 24 and 30 | 261 (259 to 308) | 5.3; 20 (20 to 22) |
+| What a tailing reader on every log adds | 37 and 40 | | 17 (10 to 24) | |
+
+| Six two-core nodes with TLS and 2,000 logs; only the second row is of 20ee0604 | v0.3.0 | v0.4.0 |
+|---|---|---|
+| One append at a time: p50 in ms | 0.84 (0.81 to 0.98) | 0.81 (0.79 to 0.94) |
+| 64 callers that wait for each result: appends/s; p99 in ms | 32,600 (31,800 to 32,700); 3.6 | 30,400 (29,900 to 31,200); 4.2 |
+| 300 publishers with keys, in steps of 3 s: p99 in ms at 40,000/s | 34 (31 to 38) | 24 (23 to 26) |
+| At 55,000/s | 30 (29 to 38) | 31 (28 to 61) |
+| At 70,000/s | 48 (30 to 55) | 70 (50 to 196) |
+| At 90,000/s | 73 (70 to 74) | 33 (32 to 94) |
 
 | Share of ffa0747's CPU time | Before | Now | Target | p99 in ms; its limit |
 |---|---|---|---|---|
@@ -125,3 +147,35 @@ In turn, ffa0747 took 121, 126 and 113 µs, and f8d7dfc7 took 116, 114 and 107. 
 
 What remains is flat. With 10 publishers the shard takes a fifth, and no function in it 3%. With 300, an append has a client exchange almost to itself, which costs 50 µs; those sockets could be polled as the peers' are.
 One acknowledgement per frame and one checksum from the client to the disk are still not built.
+
+## The release against ffa0747
+
+Commit 28fb39a5 alternated with ffa0747 on a machine that ran nothing else. Its kernel had no `netem` either, so the row with a round trip of 2 ms was not run. Other tenants of the host took up to 37% of the CPU time during the first three of the six runs.
+Every acknowledged record was read back. A cell has the CPU time per append in µs; the p50 and p99 in ms; the steal in percent, over 3 s that follow 2 s of the same load.
+
+| Run, in order | 12 nodes, 8,000/s | 60,000/s | 300 publishers | 3 nodes, 40,000/s | Unary gRPC | HTTP | A tailing reader on every log |
+|---|---|---|---|---|---|---|---|
+| ffa0747 | 889; 8.4, 34; 31 | 168; 21, 49; 37 | **179,978 of 180,000 missed**; 35 | 109; 2.1, 5.1; 0 | 265; 2.5, 7.7; 0.1 | 320; 2.9, 24; 0.1 | 140; 2.0, 4.4; 0 |
+| 28fb39a5 | 309; 10.7, 15; 1.4 | 126; 19, 36; 25 | 160; 17, 32; 13 | 64; 6.2, 13; 0.2 | 136; 8.8, 26; 4.5 | 260; 27, 155; 18 | 103; 8.6, 23; 1.3 |
+| ffa0747 | 699; 2.0, 11; 1.3 | 167; 11, 23; 24 | 230; 6.4, 14; 12 | 108; 2.1, 4.5; 0.1 | 232; 20, 166; 24 | 314; 7.1, 40; 9.2 | 143; 2.2, 9.6; 0.1 |
+| 28fb39a5 | 257; 10.4, 14; 0 | 68; 10.6, 16; 0 | 131; 14, 23; 0.1 | 53; 5.9, 9.5; 0 | 139; 7.7, 14; 0 | 247; 5.9, 26; 0.2 | 75; 6.8, 13; 0 |
+| ffa0747 | 684; 2.0, 16; 0.1 | 249; 3.3, 30; 0.9 | 249; 11, 110; 0.1 | 107; 2.0, 4.8; 0 | 262; 2.6, 9.4; 0.4 | 322; 3.0, 22; 0.3 | 146; 2.1, 12; 0 |
+| 28fb39a5 | 262; 10.4, 14; 0 | 66; 10.4, 16; 0 | 122; 14, 22; 0 | 58; 5.9, 10.2; 0.1 | 154; 7.7, 14; 0.4 | 258; 6.1, 29; 1.0 | 73; 6.5, 13; 0 |
+
+The same runs then had six two-core nodes with TLS and 2,000 logs, a fifth of them with five replicas. After one append at a time for 2 s came
+`weir bench --publisher-clients 300 --idempotency-keys --verify --stop-latency 100ms` in steps of 3 s. A cell has the p99 in ms, and the missed appends in parentheses.
+
+| Run, in order | One at a time: p50 | 30,000/s | 40,000 | 55,000 | 70,000 | 90,000 | 110,000 | 140,000 | Steal in the steps, % |
+|---|---|---|---|---|---|---|---|---|---|
+| ffa0747 | 0.96 | 198 | 138 | 102 | 210 | 446 | | | 13 |
+| 28fb39a5 | 1.05 | 40 | 69 | 66 | 108 | 1,089 (131) | | | 12 |
+| With uploads | 1.14 | 89 | 65 | 105 | 110 | 272 | 716 (1) | | 9.5 |
+| ffa0747 | 1.30 | 42 | 87 | 251 | 274 | 440 | | | 7.4 |
+| 28fb39a5 | 0.90 | 37 | 23 | 23 | 41 | 64 | 875 (78) | 1,434 (39,823) | 0.1 |
+| With uploads | 0.87 | 25 | 23 | 29 | 44 | 74 | 143 | 1,582 (138,324) | 0 |
+| ffa0747 | 0.85 | 11 | 55 | 75 | 122 | 257 | 988 (107) | | 0.1 |
+| 28fb39a5 | 1.00 | 26 | 28 | 42 | 34 | 83 | 769 (753) | 1,933 (174,438) | 0.1 |
+| With uploads | 1.03 | 24 | 37 | 47 | 105 | 112 | 153 | 1,599 (208,425) | 0.5 |
+
+The step that was interrupted by the stop is left out. Uploads were encrypted, and went to SeaweedFS on a tmpfs with six cores of its own. A new cluster begins its backup about 10 s after `weir cluster init`, so those runs had
+10 s of warm-up instead of 5, which may be why they missed less at 110,000/s. ffa0747 was much slower here than in the series above, where it held 70,000/s in two runs of three. So the ratio of about 2 rests on one quiet run of it.
