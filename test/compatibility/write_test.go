@@ -74,21 +74,27 @@ func writeOtherLogs(t *testing.T, options devcluster.Options, recorded *answers)
 	c.createCatalogEntries()
 	recorded.DeletedEndOffsets = c.deleteLog("deleted")
 	c.recreateLogs(c.deleteLog("recreated"))
-	recorded.IdempotentAppends = append(recorded.IdempotentAppends, c.appendSamples("applied", "orders", "single", "trimmed")...)
+	recorded.IdempotentAppends = append(recorded.IdempotentAppends, c.appendSamples("applied", "orders", "single")...)
 	c.appendEncodedBatches("orders")
 	c.fillLog("orders", 5)
 	c.fillLog("single", 3)
-	c.fillLog("trimmed", 9)
-	// Afterwards, only the key files have the keys of this log's samples.
-	lastSample := recorded.IdempotentAppends[len(recorded.IdempotentAppends)-1]
-	waitUntil(t, func(t *assert.CollectT) {
-		require.Greater(t, c.describeLog(t, "trimmed").FirstOffset, lastSample.Offset)
+	recorded.IdempotentAppends = append(recorded.IdempotentAppends, c.writeTrimmedLog("trimmed", 6)...)
+}
+
+// writeTrimmedLog creates log, and returns appends whose records its retention has removed.
+func (c *testCluster) writeTrimmedLog(log string, retentionMebibytes int) []idempotentAppend {
+	settings := &weirv1.LogSettings{RetentionBytes: uint64(retentionMebibytes) << 20}
+	_, err := c.Admin().CreateLogs(c.ctx, &weirv1.CreateLogsRequest{Names: []string{log}, Settings: settings})
+	require.NoError(c.t, err)
+	samples := c.appendSamples("applied", log)
+	c.fillLog(log, retentionMebibytes+3)
+	waitUntil(c.t, func(t *assert.CollectT) {
+		require.Greater(t, c.describeLog(t, log).FirstOffset, samples[len(samples)-1].Offset+1)
 	})
 	// With a higher limit, the build that opens the archive has nothing more to trim.
-	_, err := c.Admin().UpdateLog(c.ctx, &weirv1.UpdateLogRequest{
-		Name: "trimmed", RetentionBytes: proto.Uint64(1 << 30),
-	})
-	require.NoError(t, err)
+	_, err = c.Admin().UpdateLog(c.ctx, &weirv1.UpdateLogRequest{Name: log, RetentionBytes: proto.Uint64(1 << 30)})
+	require.NoError(c.t, err)
+	return samples
 }
 
 func writeArchive(t *testing.T, path string) {
@@ -101,6 +107,8 @@ func writeArchive(t *testing.T, path string) {
 
 	options.NodeArguments = append(options.NodeArguments, smallSegmentsArgument)
 	c := startCluster(t, options)
+	// Retention deletes the segment of these samples, so only key files have their keys.
+	recorded.IdempotentAppends = append(recorded.IdempotentAppends, c.writeTrimmedLog("filed-keys", 1)...)
 	waitForFiles(t, directory, "*.blk", "*.idx", "*.manifest", "*.filter", "*/*.keyindex", "*/*.required")
 	c.requireEqualReplicas()
 	// The nodes upload only applied records, so the backup ends here.
@@ -144,7 +152,6 @@ func (c *testCluster) createCatalogEntries() {
 	for _, request := range []*weirv1.CreateLogsRequest{
 		{Names: []string{"orders", "empty", "deleted", "recreated"}, ReplicaCount: 3, Settings: longWindow},
 		{Names: []string{"single"}, ReplicaCount: 1, Settings: longWindow},
-		{Names: []string{"trimmed"}, ReplicaCount: 3, Settings: &weirv1.LogSettings{RetentionBytes: 6 << 20}},
 	} {
 		_, err := c.Admin().CreateLogs(c.ctx, request)
 		require.NoError(c.t, err)
