@@ -52,12 +52,46 @@ They are those of the requirements, the README and the manual. *Elsewhere* means
 | Security | An expired or revoked token appends nothing, also after the restore | Rights, certificates, the audit log, cut-off nodes |
 | The rest | | Upgrades and formats, the command line, status and metrics, limits, installation |
 
+## The final runs
+
+Four runs checked the final product, b50569a9, on one machine with three cores each and a CPU steal of at most 0.02%. **None had a violation or missed a promised time.**
+
+| Seed | Flags beside `-full` | Slowest resumption, of 5 s | Spare, of 30 s | Lost with the cluster, of 10 s | Peak memory, of 512 MiB |
+|---|---|---|---|---|---|
+| 101 | | 0.14 s | 5.1 s | 7.1 s | 394 MiB |
+| 102 | `-duration 200s -load 3` | 0.08 s | 3.5 s | 4.7 s | 393 MiB |
+| 103 | `-duration 200s -load 3 -keep-history` | 0.30 s | 5.6 s | 4.9 s | 432 MiB |
+| 104 | `-duration 200s -load 2` | 0.29 s | 4.0 s | 3.6 s | 402 MiB |
+
+Together they had 110 random faults of nodes, 37 outages of the store, 62 undeletes, 74 recreations, and 1,150 refused attempts on the protected log. No old disk was put back in these four.
+Only 25 faults were single and so count for the resumption, and a single fault need not hit a leader. Earlier runs had up to 1.3 s.
+
+| Checked | Go client | gRPC | HTTP | Kafka |
+|---|---|---|---|---|
+| Acknowledged records, with those of repeats | 1,246,781 | 520,132 | 519,617 | 606,964 |
+| Refused appends | 63,942 | 47,121 | 47,114 | |
+| Appends with an unknown outcome | 22,451 | 8,751 | 8,590 | 13,011 |
+| Repeated keys | 55,500 | 67,205 | 62,700 | |
+| Keys with another payload | 9,958 | 9,814 | 9,690 | |
+| Of both: over 150 s old; from before the restore | 14,404; 9,442 | 14,218; 9,404 | 13,950; 9,399 | |
+| Conditions | 58,238 | 55,662 | 55,875 | |
+| Received records | 3,592,051 | 2,225,634 | 1,208,672 | 1,954,585 |
+| Seeks by time | 10,426 | 9,703 | 9,819 | 8,886 |
+| Lookups | 9,790 | 9,622 | 9,547 | |
+| Calls on a deleted log | 9,248 | 1,497 | 1,539 | 3,358 |
+| Refused offsets of lost records | 5,690 | 5,680 | 5,705 | |
+| Partitions that a group member took over | | | | 1,309 |
+
+Before them, about 12 full and 50 small runs on earlier commits gave the finds below. The small run with the seed that CI uses passed 26 of 26 times once the first find was fixed.
+
 ## Can it fail?
+
+Both defects of the running system were planted in b50569a9.
 
 | Planted defect | Report |
 |---|---|
 | The objects of an evicted range are deleted | The log is unreadable from offset 0, and `weir verify` fails |
-| The nodes are built to ignore the keys in key files | 9,950 forgotten keys, and 26,404 duplicated records |
+| The nodes are built to ignore the keys in key files | 2,990 forgotten keys, and 8,122 duplicated records |
 | 18 wrong calls, each added to the transcript of every run | Each gets its kind of violation |
 
 Package `history` has its own tests for lost, duplicated, reordered and stale results.
@@ -66,7 +100,7 @@ Package `history` has its own tests for lost, duplicated, reordered and stale re
 
 | Find | Effect | Result |
 |---|---|---|
-| A restored log with retention never got its own copy, because the seal frame at its first offset was in no segment object | No loss. Its retention stopped, and `weir backup verify` failed for good | Fixed |
+| A restored log with retention never got its own copy, because the seal frame at its first offset was in no segment object | No loss. Its retention stopped, and `weir backup verify` failed for good | Fixed in ca46c008 |
 | After a leader's clock was 7.7 hours ahead for 2 s, a restore to a time kept 1,138 records, of which 491 had timestamps up to that time. It starts from the last checkpoint that was *captured* by then, whatever its timestamps. By reading, a clock that is behind makes later checkpoints qualify too | A wrong answer by the manual, and no loss | Open as `to-time-clock`. Timestamps stay in the future for hours after such a step, so a test of them would silently omit records from before the requested time. After a step, the check requires only that no record is missing |
 | An undeleted log skipped 989 offsets after a deletion beside an isolated replica, and 10^14 in another run | None, but the manual promised the old end | The manual is corrected. The checker allows such a gap only at a deletion, and if no known record lies in it |
 | In a recreated log that is still empty, a read at the `first_offset` of the `NOT_FOUND` gets `OFFSET_OUT_OF_RANGE` | An explicit error. The manual says to start again from 0, which works | Unchanged. The checker's reader follows the manual |
