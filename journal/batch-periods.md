@@ -177,5 +177,21 @@ The same runs then had six two-core nodes with TLS and 2,000 logs, a fifth of th
 | 28fb39a5 | 1.00 | 26 | 28 | 42 | 34 | 83 | 769 (753) | 1,933 (174,438) | 0.1 |
 | With uploads | 1.03 | 24 | 37 | 47 | 105 | 112 | 153 | 1,599 (208,425) | 0.5 |
 
-The step that was interrupted by the stop is left out. Uploads were encrypted, and went to SeaweedFS on a tmpfs with six cores of its own. A new cluster begins its backup about 10 s after `weir cluster init`, so those runs had
+The last step of each run is left out, because the stop interrupted it. It had a p99 of 0.5 to 1.9 s, and up to 165,000 misses. Uploads were encrypted, and went to SeaweedFS on a tmpfs with six cores of its own. A new cluster begins its backup about 10 s after `weir cluster init`, so those runs had
 10 s of warm-up instead of 5, which may be why they missed less at 110,000/s. ffa0747 was much slower here than in the series above, where it held 70,000/s in two runs of three. So the ratio of about 2 rests on one quiet run of it.
+
+The main rows were repeated on a second machine with c1007daf, which differs only in the restore. No append missed, and every record was read back.
+
+| Run, in order | 12 nodes, 8,000/s | 60,000/s | 300 publishers | 3 nodes, 40,000/s |
+|---|---|---|---|---|
+| ffa0747 | 700; 2.6, 26; 0.1 | 239; 4.7, 16; 7.9 | 254; 6.2, 43; 6.8 | 110; 2.1, 4.7; 0 |
+| c1007daf | 299; 10.7, 15; 0.2 | 81; 11.0, 17; 0.7 | 156; 16, 31; 13 | 70; 6.4, 13.8; 0.1 |
+| ffa0747 | 689; 3.4, 26; 0.4 | 231; 4.7, 25; 6.1 | 221; 7.9, 26; 12 | 109; 2.2, 4.6; 0 |
+| c1007daf | 314; 10.8, 15; 0.2 | 78; 10.8, 17; 0.1 | 143; 14, 22; 0.6 | 62; 6.1, 12.0; 0 |
+| ffa0747 | 711; 3.0, 21; 0.3 | 222; 5.2, 18; 9.8 | 223; 8.4, 20; 14 | 119; 2.4, 5.5; 0.1 |
+| c1007daf | 294; 10.6, 15; 0 | 76; 10.5, 16; 0.2 | 138; 14, 22; 0.6 | 61; 6.1, 11.6; 0 |
+| Share of ffa0747's median; the target | 43%; 55% | **34%**; 25% | **64%**; 40% | **56%**; 40% |
+
+Steal lowers the CPU time of ffa0747 at 60,000/s, probably because it then batches. Against its one quiet run, the two quiet runs of the first series took 27% and 51%.
+
+Three nodes took 53 to 70 µs in these six runs, against 47 to 51 at 20ee0604, while ffa0747 stayed at about 110. The two commits were not alternated, so it is open whether that is a regression, the machines, or the warm-up of only 6 s.

@@ -61,6 +61,23 @@ In `s2-second-fault` the leader is killed during the standby. Two runs missed 0 
 
 Not built: staying on standby while only the standby itself cannot reach the other follower. By the arithmetic it would save an eighth of the time in `s2`, but every real failure of that follower would be noticed 300 ms later.
 
+## The release against ffa0747
+
+Commit c1007daf alternated with ffa0747, each with its own `go run ./test/fault/cmd/scenario -duration 73s s2`, alone on 32 cores with 0.01% of steal. All three nodes were on a tmpfs, and the receiver was limited to R.
+S was 3.23 GB, so S/(R − W) is 54.7 s. Every run read back its 6 to 7 million appends and passed `weir verify`, and the bytes received were within 0.01% of those needed.
+
+| Run, in order | Spare after | History complete after; × S/(R − W) | Missed | p99; slowest, in ms | Peak backlog, MiB | Pauses | MiB fetched; applied |
+|---|---|---|---|---|---|---|---|
+| ffa0747 | | 62.9 s; 1.15 | 0 of 3.1 million | 4.3; 96 | 31 | 2 | 5,724 |
+| c1007daf | 0.3 s | 81.6 s; **1.49** | 0 of 3.9 million | 2.9; 19 | 64 | 5 | 6,135; 583 |
+| ffa0747 | | 63.1 s; 1.15 | 0 of 3.1 million | 2.3; 12 | 27 | 2 | 5,737 |
+| c1007daf | 0.3 s | 89.3 s; **1.63** | 0 of 4.2 million | 2.4; 11 | 64 | 6 | 6,077; 967 |
+| ffa0747 | | 63.1 s; 1.15 | 0 of 3.1 million | 2.2; 9 | 26 | 2 | 5,737 |
+| c1007daf | 0.3 s | 73.0 s; **1.33** | 0 of 3.5 million | 2.4; 14 | 64 | 5 | 6,179; 181 |
+
+ffa0747 has no tail, so its replica is a spare only with the whole history. The backlog of c1007daf reached its limit and did not exceed it. All three of its runs missed the scenario's target of 1.3.
+The time rises with the bytes that the replica applied while it followed, which it writes twice. Why it followed for longer in two runs was not examined. Neither 20 GB nor a disk with 10 MB/s to spare was run here.
+
 ## Independent test
 
 Three real nodes on five shared cores took 5 MB/s of keyed appends on 1 to 200 logs, with reads, lookups and repeated keys. One follower returned 128 or 256 MB behind, mostly on a disk of 2.8 W.
