@@ -76,6 +76,26 @@ all 5,010 logs had a spare between 21 and 26 s after the kill of the controller'
 The loans, the restore and the clients under overload have changed since, and eviction is released. Only the same 60 machines show what that gains at the peak, and whether the restore now ends. A shorter run at 40,000/s then shows
 whether the misses come from the faults or from the machines' capacity.
 
+## The second run on 60 machines
+
+Commit b50569a9 ran once on other hosts, which were far busier. The nodes' steal had a median of 17%, four had 30 to 59%, and the generators had up to 37%. [The manual](../docs/performance.md#the-whole-target) has the phases.
+Of 71 million appends, 5.9 million got `busy` and 1.8 million timed out. All 63,272,818 acknowledged records were read back, and `weir verify` passed.
+
+That is nine times the misses of the first run, so the two commits then ran in turn on those machines, once each, without readers or a read-back. A second pair was cancelled to leave time for the run at 40,000/s.
+
+| Missed; p50, p99 in ms | bc95e110 | b50569a9 |
+|---|---|---|
+| 60,000/s | 3 of 600,000; 83, 570 | 1; 79, 499 |
+| 100,000/s | 0.27%; 189, 1,094 | 0.32%; 163, 1,082 |
+| 60,000/s, a zone killed | 5.8%; 318, 1,760 | 1.3%; 249, 1,605 |
+
+The first commit had had a p99 of 133 ms at 60,000/s on the earlier hosts. So the hosts explain the difference, as far as one pair can show.
+
+- **Spares.** The loans took effect only from 31 s after the loss, beside the slow node and the two with the most steal. The cause of that delay was not traced. All but 66 logs had a spare after 44 s, and all after 83 s.
+- **The restore** ended after 8.5 minutes, at about 30 active logs a second. In the first run, the machine with the store's metadata was 90% busy; it had twice the cores in this one. Each node still reads every tail directory, and each log's keys take one request
+  for every 5 s since its last key object. This backup had 12 minutes of tail objects. With three hours of them, expect about ten times as long. An index that gathers a node's keys over minutes would remove that, and needs a new kind of object.
+- **The comparison of the restored records did not finish.** A page of 10,000 records of a quiet log timed out after 45 s, while all nodes copied their history from the same store. No node had exited. So this run does not show how much its restore lost.
+
 ## The duration of the tests
 
 `go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
