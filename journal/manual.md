@@ -177,11 +177,11 @@ reads and answers an append stream with failures less often, which makes a refus
 
 The rows of `docs/known-issues.md` were cut to their trigger and workaround. These had figures or attempts from several files.
 
-- **slower-than-v0.3.0.** On three one-core nodes, 3,000 Go clients of v0.3.0 [missed 0.1 to 0.2% of their first second's appends](client-cpu.md#test-on-real-processes), and none with v0.3.0's nodes. With 300 publishers on busy nodes, the p99 is [a quarter or more higher](../docs/performance.md#many-publishers) than with v0.3.0; the cause is not known. Unconfirmed, from one run each: 12 publishers [missed at 108,000 appends/s](entry-nodes.md#results), which v0.3.0 held on the same six nodes. The repair of 4 GiB of deleted segments [took 83 s instead of 76](regression-scripts.md#the-regression-a-slower-repair), and 49 s of CPU time instead of 30. At 40,000 appends/s, the scenarios `s1-many-logs` and `s3` miss no deadline, but their p99 during the fault is [10 to 25](quiet-runs.md#the-main-job) and [9 to 11 ms](needed-replicas.md#the-pace-of-imports), against 8 to 18 and 6 to 7 with v0.3.0 and a target of 10. It is already 2 ms higher without a fault. 64 callers that wait for each result get [7% fewer appends, with a p99 of 4.2 ms instead of 3.6](../docs/performance.md#cpu-time-per-append).
+- **slower-than-v0.3.0.** On three one-core nodes, 3,000 Go clients of v0.3.0 [missed 0.1 to 0.2% of their first second's appends](client-cpu.md#test-on-real-processes), and none with v0.3.0's nodes. With 300 publishers on busy nodes, the p99 is [a quarter or more higher](where-the-time-goes.md) than with v0.3.0; the cause is not known. Unconfirmed, from one run each: 12 publishers [missed at 108,000 appends/s](entry-nodes.md#results), which v0.3.0 held on the same six nodes. The repair of 4 GiB of deleted segments [took 83 s instead of 76](regression-scripts.md#the-regression-a-slower-repair), and 49 s of CPU time instead of 30. At 40,000 appends/s, the scenarios `s1-many-logs` and `s3` miss no deadline, but their p99 during the fault is [10 to 25](quiet-runs.md#the-main-job) and [9 to 11 ms](needed-replicas.md#the-pace-of-imports), against 8 to 18 and 6 to 7 with v0.3.0 and a target of 10. It is already 2 ms higher without a fault. 64 callers that wait for each result get [7% fewer appends, with a p99 of 4.2 ms instead of 3.6](../docs/performance.md#cpu-time-per-append).
 - **slower-reads.** Two kinds of read are slower than in v0.3.0. Near their highest rate, three one-core nodes [served 55 to 100% of 15,000 lookups/s](client-cpu.md#test-on-real-processes) beside appends, where v0.3.0 served 40 to 100%, mostly all, but delayed the appends more. Repeat a read that gets `BUSY`. A warm read or key lookup beyond a log's newest four segments [takes about six times as long](store-format.md#the-manifest), because it opens their files.
 - **catch-up-latency.** Beside a Kafka consumer that read 2 GB from the disk, the writers' p99 was [57 ms in one run of three](compressed-batches.md#against-kafka), and 10 ms in the others. The cause is unknown. One partition was fetched at about 40% of Kafka's rate. [Reading ahead](compressed-batches.md#reading-ahead) has since added 44%, but was not compared with Kafka.
 - **overload-recovery** ([since improved](client-overload.md#at-full-size)). At three times their highest rate, about half of the misses of Go publishers [are timeouts](client-overload.md#the-rows-of-the-target) instead of `BUSY`, and after a heavier overload their latency needs 3 s to recover. 3,000 Go clients of v0.3.0 got a third of the highest rate, and missed for over 10 s if they restarted together with TLS; neither was measured again. Use the current Go client.
-- **journal-19.** 3,000 Go publishers that start or restart together with TLS [can miss appends in their first second](entry-nodes.md#left), while the nodes compute their handshakes. On 60 machines at 100,000 appends/s, 300 and 3,000 publishers [missed several hundred](../docs/performance.md#many-publishers) in their first 15 s. Stagger their starts, and repeat with idempotency keys.
+- **journal-19.** 3,000 Go publishers that start or restart together with TLS [can miss appends in their first second](entry-nodes.md#left), while the nodes compute their handshakes. On 60 machines at 100,000 appends/s, 300 and 3,000 publishers [missed several hundred](where-the-time-goes.md) in their first 15 s. Stagger their starts, and repeat with idempotency keys.
 - **journal-17.** A repair on 981 machines stalled logs for 9.1 s before v0.1.0. With a million modelled logs and one core, the loss of a zone [still delays appends for up to 1.2 s](large-catalog.md#a-million-logs), one run in three missed 0.06% of them, and two minutes repaired at most 7% of the logs. Give the catalog's voters more cores.
 - **journal-21.** Connections and calls have limits, but no [share](../docs/limits.md#shares-of-memory), so several kinds of load at their limits together may exceed a small `--memory-limit`. With the larger shares of v0.3.0 they reached 158 of 128 MiB, which was not measured again. [A fix was undone](bug-journal-21-uncharged-memory.md). Keep the default.
 - **keyed-backlog.** With `--memory-limit 1GiB` on a disk that other programs load, 100,000 keyed appends/s of 16 bytes on each node [got `BUSY` for the backlog](key-files.md#on-real-processes) in half of the runs, and appends without keys in none. Two runs on an idle machine got none. Keep the default limit.

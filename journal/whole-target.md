@@ -96,6 +96,15 @@ The first commit had had a p99 of 133 ms at 60,000/s on the earlier hosts. So th
   for every 5 s since its last key object. This backup had 12 minutes of tail objects. With three hours of them, expect about ten times as long. An index that gathers a node's keys over minutes would remove that, and needs a new kind of object.
 - **The comparison of the restored records did not finish.** A page of 10,000 records of a quiet log timed out after 45 s, while all nodes copied their history from the same store. No node had exited. So this run does not show how much its restore lost.
 
+## The run at 40,000/s
+
+The same commit and machines then ran at 40,000/s, with 45 s instead of 6 minutes for the repair. It missed 15,257 of 13,400,000 appends, and 14,345 of those while the zone was lost or returned. All 13,384,754 acknowledged records were read back.
+So the lower rate removes 99% of the misses, but not all: six nodes had 30 to 48% of steal, and a log that has lost a zone needs both of its other nodes. That explanation was not checked log by log.
+
+Every log had a spare after 21 s. The restore took 205 s and lost 5.1 s, and the 594,721 sampled records were unchanged. The report exits with 1, because the run ended before the lost node's repair, so `weir verify` could not compare its 5,000 logs and the catalog.
+
+An append cost 957 µs, against 431 at the peak: a node takes about two thirds of a core at either rate.
+
 ## The duration of the tests
 
 `go test ./...` took 6.5 minutes. The fault scenarios had the machine to themselves for 181 s, and then `test/safety` ran 200 s of tests in turn. `test/compatibility` took 330 s beside both.
