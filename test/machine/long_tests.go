@@ -6,7 +6,7 @@ import (
 )
 
 // RunsLongTests reports whether the command line selects tests with -run. "go test -run . ./..." therefore runs every
-// test, as .ci/run does, and "go test ./..." omits the long ones.
+// test, and "go test ./..." omits the long ones. .ci/run finds those by their calls of this function or SkipLongTest.
 func RunsLongTests() bool { return flag.Lookup("test.run").Value.String() != "" }
 
 // SkipLongTest skips t unless RunsLongTests.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Breaks one safety rule at a time through "go test -overlay", and reports whether the simulator and the
 # scripted tests of package raft notice. Fails if neither does. Runs one mutation on each core.
-# Usage: [SEEDS=COUNT] [JOBS=COUNT] mutate.sh [NAME_PATTERN]
+# Usage: [SEEDS=COUNT] [JOBS=COUNT] [DRY_RUN=1] mutate.sh [NAME_PATTERN]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -24,8 +24,10 @@ run_mutation() {
 }
 
 # A failure without a mutation would count as the detection of every mutation.
-GOMAXPROCS=$job_count go test ./test/sim -run TestSeeds -seeds "$seed_count" >&2
-go test ./internal/core/raft >&2
+if ! is_dry_run; then
+	GOMAXPROCS=$job_count go test ./test/sim -run TestSeeds -seeds "$seed_count" >&2
+	go test ./internal/core/raft >&2
+fi
 
 check_mutation 'follower acknowledges before fsync' raft/follower.go \
 	'min(max(f.verified, r.commit), r.writes.durable)' 'max(f.verified, r.commit)'
@@ -108,6 +110,4 @@ check_mutation 'H3: a removal releases a holder' raft/history.go '(next.IsJoint(
 check_mutation 'H6: an internal log takes a tail' replica/history.go 'r.settings.History.AllowsTail &&' ''
 check_mutation 'H8: a tail precedes the upgrade entry' replica/history.go ' && state.IsUpgraded()' ' && state != nil'
 
-echo "| Broken rule | Simulator: lowest failing seed of $seed_count (check) | First failing scripted test |"
-echo '|---|---|---|'
-report_mutations
+report_mutations "| Broken rule | Simulator: lowest failing seed of $seed_count (check) | First failing scripted test |"

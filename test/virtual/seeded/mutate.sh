@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Reverts one protection at a time, and fails unless a seed of whole clusters then fails. Each mutation names the
 # actions that its seeds use; ALL_ACTIONS=1 uses the default mix instead, which needs more seeds.
-# Usage: [SEEDS=COUNT] [JOBS=COUNT] [ALL_ACTIONS=1] mutate.sh [NAME_PATTERN]
+# Usage: [SEEDS=COUNT] [JOBS=COUNT] [DRY_RUN=1] [ALL_ACTIONS=1] mutate.sh [NAME_PATTERN]
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
 
@@ -10,7 +10,7 @@ source test/mutation.sh
 # A run stops at its first failing seed. The rarest mutation fails about one seed in twenty.
 seed_count=${SEEDS:-250}
 first_upgrade_seed=1000000
-go test -c -o "$work_directory/original.test" ./test/virtual/seeded
+is_dry_run || go test -c -o "$work_directory/original.test" ./test/virtual/seeded
 
 # run_mutation NAME DIRECTORY ACTIONS [FIRST_SEED] prints a table row, and creates DIRECTORY/detected if a seed fails.
 run_mutation() {
@@ -113,6 +113,4 @@ check_mutation 'segment ends at a local size' storage/store/write.go \
 	'next.isVersion1() && !active.hasKeptBytes() &&' \
 	'!active.hasKeptBytes() && active.buffer.end >= 4096<<(s.directory.options.SegmentBytes%3) ||' heal $first_upgrade_seed
 
-echo "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
-echo '|---|---|---|'
-report_mutations
+report_mutations "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
