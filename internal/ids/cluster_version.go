@@ -14,8 +14,10 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 has the formats of v0.4.0. A log uses them only after its committed upgrade entry.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 has the formats of the release after v0.4.0.
+	ClusterVersion5 ClusterVersion = 5
 	// MaxClusterVersion is the highest version that this program supports. A new cluster starts at it.
-	MaxClusterVersion = ClusterVersion4
+	MaxClusterVersion = ClusterVersion5
 	// MinRollingVersion is the lowest version whose cluster is upgraded one node at a time. See package migrate.
 	MinRollingVersion = ClusterVersion3
 )

@@ -34,8 +34,12 @@ import (
 	"github.com/saltmarsh/weir/test/process"
 )
 
-// formerCommit is v0.3.0, the release from which a cluster is upgraded one node at a time.
-const formerCommit = "ffa0747"
+const (
+	// formerCommit is v0.3.0, the oldest release from which a cluster is upgraded one node at a time.
+	formerCommit = "ffa0747"
+	// latestReleaseCommit is v0.4.0.
+	latestReleaseCommit = "ab556206"
+)
 
 var (
 	formerBinary = flag.String("former-binary", os.Getenv("WEIR_FORMER_BINARY"),
@@ -138,8 +142,13 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 // and a Kafka group. It verifies and reads the logs at each mix of versions, after the rise of the cluster version, and
 // after the conversion of the stored records and a crash of all nodes.
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
+	t.Run("v0.3.0", func(t *testing.T) { runRollingUpgrade(t, formerCommit, ids.ClusterVersion3) })
+	t.Run("v0.4.0", func(t *testing.T) { runRollingUpgrade(t, latestReleaseCommit, ids.ClusterVersion4) })
+}
+
+func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.ClusterVersion) {
 	const loadDuration, minLoadAfterRise = 100 * time.Second, 10 * time.Second
-	releasedBinary := buildCommit(t, formerCommit)
+	releasedBinary := buildCommit(t, releasedCommit)
 	cluster, environment := startClusterOf(t,
 		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: true})
 	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
@@ -172,7 +181,7 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
 	requireExactDelivery := startKafkaLoad(t, cluster, loadDuration)
 	for index, node := range cluster.Nodes {
-		checkCluster(releasedBinary, ids.ClusterVersion3)
+		checkCluster(releasedBinary, releasedVersion)
 		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
 		// also serves unary calls, which are not retried, while no node stops.
 		requireNoUnaryMiss := startBench(t, releasedBinary, environment, "--protocol", "grpc", "--duration", "2s", "--rate", "100",
@@ -182,9 +191,9 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 		replaceBinary(t, node, process.BinaryPath)
 		// Until the rise, a node can return to the former release.
 		if index == 2 {
-			checkCluster(process.BinaryPath, ids.ClusterVersion3)
+			checkCluster(process.BinaryPath, releasedVersion)
 			replaceBinary(t, cluster.Nodes[0], releasedBinary)
-			checkCluster(releasedBinary, ids.ClusterVersion3)
+			checkCluster(releasedBinary, releasedVersion)
 			replaceBinary(t, cluster.Nodes[0], process.BinaryPath)
 		}
 	}

@@ -126,7 +126,7 @@ func TestVersion3RisesOnlyWithEveryNode(t *testing.T) {
 		require.EqualValues(t, ids.ClusterVersion3, f.fetchStatus().ClusterVersion)
 		f.Nodes[4].Start()
 		time.Sleep(healTime)
-		require.EqualValues(t, ids.ClusterVersion4, f.fetchStatus().ClusterVersion)
+		require.EqualValues(t, ids.MaxClusterVersion, f.fetchStatus().ClusterVersion)
 		f.requireValues(testLog, "shared")
 	})
 }

@@ -19,7 +19,7 @@ func TestRetentionRemovesRecordsWhileANodeIsNotUpgraded(t *testing.T) {
 	var isUpgraded atomic.Bool
 	options := virtual.Options{GetVersionLimit: func() ids.ClusterVersion {
 		if isUpgraded.Load() {
-			return ids.ClusterVersion4
+			return ids.MaxClusterVersion
 		}
 		return ids.ClusterVersion3
 	}}

@@ -51,7 +51,7 @@ func planUpgrade(seed uint64, options *virtual.Options) *upgradePlan {
 	options.OnFileCreation = plan.files.checkCreation
 	options.GetVersionLimit = func() ids.ClusterVersion {
 		if plan.isAllowed.Load() {
-			return ids.ClusterVersion4
+			return ids.MaxClusterVersion
 		}
 		return ids.ClusterVersion3
 	}
@@ -84,7 +84,7 @@ func (s *scenario) advanceUpgrade(step uint64) {
 	}
 	if plan.isAllowed.Load() && !plan.hasSeenVersion4 {
 		status := tryOperation(s, adminClient.GetStatus, &weirv1.GetStatusRequest{})
-		plan.hasSeenVersion4 = status.GetClusterVersion() == uint32(ids.ClusterVersion4)
+		plan.hasSeenVersion4 = status.GetClusterVersion() >= uint32(ids.ClusterVersion4)
 	}
 	if step == plan.step {
 		time.AfterFunc(drawDuration(plan.random, 0, 2*maxActionPause), s.allowUpgrade)
