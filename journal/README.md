@@ -345,6 +345,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
 - [The race detector crashed in virtual time](bug-race-detector-crash.md)
+- [record-1: a Kafka read-ahead panics when the node closes its replicas](bug-record-1-read-ahead-panic.md)
 - [records-1: after a restart, a torn write in a recycled WAL file makes the node suspect](bug-records-1-unscanned-spares.md)
 - [records-2: a raised idempotency window does not extend the live keys](bug-records-2-raised-window.md)
 - [records-3: a leader with a stalled disk and one cut link is never replaced](bug-records-3-stalled-leader-with-cut-link.md)
@@ -391,6 +392,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link](bug-roster-3-stale-coordinator.md)
 - [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
 - [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
+- [runbooks-2: a later partition of a protected topic is not protected](bug-runbooks-2-unprotected-partition.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)

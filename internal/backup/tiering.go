@@ -65,10 +65,11 @@ func (s *Service) ConnectTiering(tiering *Tiering) {
 // listLocations returns the objects that have records of log, by the committed entries of the local replica.
 func (t *Tiering) listLocations(ctx context.Context, log ids.LogID) ([]objectsource.Location, error) {
 	s := t.service.Load()
-	if s == nil || s.member.Node() == nil {
+	local := t.findNode()
+	if s == nil || local == nil {
 		return nil, errNoObjectStore
 	}
-	local, entry := s.member.Node(), s.member.Catalog().Log(log)
+	entry := s.member.Catalog().Log(log)
 	histories, firstOffset, err := listUploadedHistories(ctx, local, log)
 	if err != nil {
 		return nil, err

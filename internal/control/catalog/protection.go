@@ -17,13 +17,15 @@ func (l *Log) CheckUnprotected(operation string) error {
 }
 
 // CheckProtection refuses a delta that deletes a log which is protected in s, lowers its retention, or leaves it one
-// replica. A delta that removes the protection can do none of these.
+// replica. A delta that removes the protection can do none of these, and neither can a new partition of a protected topic.
 func (s *State) CheckProtection(delta *Delta) error {
 	for index := range delta.PutLogs {
 		updated := &delta.PutLogs[index]
 		var err error
 		switch current := s.Log(updated.ID); {
-		case current == nil || current.Deleting:
+		case current == nil:
+			err = s.checkAddedPartition(updated)
+		case current.Deleting:
 		case updated.Deleting, updated.Closing:
 			err = current.CheckUnprotected("deletion")
 		case s.FindLoweredRetention(current, updated) != sequencer.Retention{}:
@@ -41,6 +43,39 @@ func (s *State) CheckProtection(delta *Delta) error {
 		}
 	}
 	return nil
+}
+
+// findProtectedTopic returns partition 0 of the topic of log if that partition is protected, and otherwise nil.
+func (s *State) findProtectedTopic(log *Log) *Log {
+	topic, _ := log.Partition()
+	if first := s.FindPartition(topic, 0); first != nil && first.Settings.IsProtected {
+		return first
+	}
+	return nil
+}
+
+// InheritProtection protects log, which is to be created on s, if it joins a protected topic.
+func (s *State) InheritProtection(log *Log) {
+	log.Settings.IsProtected = log.Settings.IsProtected || s.findProtectedTopic(log) != nil
+}
+
+// checkAddedPartition refuses a new log that would keep its records less safely than the protected topic that it joins.
+func (s *State) checkAddedPartition(log *Log) error {
+	switch first := s.findProtectedTopic(log); {
+	case first == nil:
+		return nil
+	case !log.Settings.IsProtected:
+		return first.CheckUnprotected("an unprotected partition in its topic")
+	case log.Origin != nil:
+		return nil // A restored log has the settings with which its records were appended.
+	case selectLoweredLimit(first.Settings.RetentionBytes, log.Settings.RetentionBytes) != 0,
+		selectLoweredLimit(first.Settings.RetentionAge, log.Settings.RetentionAge) != 0:
+		return first.CheckUnprotected("a partition with a lower retention in its topic")
+	case log.ReplicaCount == 1 && first.ReplicaCount > 1:
+		return first.CheckUnprotected("a partition with one replica in its topic")
+	default:
+		return nil
+	}
 }
 
 // FindLoweredRetention returns those limits of updated that may be stricter than the ones of current. The others are zero.

@@ -63,6 +63,7 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	if _, index := source.Log.Partition(); strings.HasSuffix(log.Name, FormatPartitionName("", index)) {
 		log.PartitionCount = source.Log.PartitionCount
 	}
+	s.InheritProtection(&log)
 	nonce := s.GenerateRecoveryNonce()
 	// The source may have skipped offsets after its last upload.
 	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)

@@ -43,7 +43,9 @@ func (set *Set) CaptureViews(reads []LogRead, maxBytes int) ([]LogView, []error)
 			}
 		})
 		if err != nil {
-			return nil, slices.Repeat([]error{ErrClosed}, len(reads))
+			for _, index := range indexes {
+				errs[index] = err
+			}
 		}
 	}
 	return views, errs

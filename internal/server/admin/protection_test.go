@@ -96,3 +96,26 @@ func TestOneProtectedPartitionKeepsItsWholeTopic(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterPartitionOfAProtectedTopicIsProtected(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		const hourMs = uint64(time.Hour / time.Millisecond)
+		_, err := c.getAdmin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{
+			Names: []string{"orders"}, Settings: &weirv1.LogSettings{Protected: true, RetentionMs: hourMs},
+		})
+		require.NoError(t, err)
+		addPartition := func(replicaCount uint32, settings *weirv1.LogSettings) error {
+			_, err := c.getAdmin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{
+				Names: []string{"orders-1"}, PartitionCount: 2, ReplicaCount: replicaCount, Settings: settings,
+			})
+			return err
+		}
+		require.ErrorContains(t, addPartition(1, nil), "a partition with one replica")
+		require.ErrorContains(t, addPartition(3, &weirv1.LogSettings{RetentionMs: hourMs - 1}), "a partition with a lower retention")
+		require.ErrorContains(t, addPartition(3, &weirv1.LogSettings{RetentionBytes: 1 << 40}), "a partition with a lower retention")
+		require.NoError(t, addPartition(3, &weirv1.LogSettings{IdempotencyWindowMs: hourMs}))
+		_, err = c.getAdmin().DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "orders-1"})
+		require.ErrorContains(t, err, "protected against deletion")
+	})
+}

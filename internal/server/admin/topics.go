@@ -44,6 +44,7 @@ func assignPartitions(
 		if first != nil && request.Settings == nil {
 			logs[index].Settings = first.Settings
 		}
+		state.InheritProtection(&logs[index])
 		restrictKafkaConfig(&logs[index])
 	}
 	return nil

@@ -96,6 +96,7 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 	}
 	c.session.clientAddress = socket.RemoteAddr()
 	c.session.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	defer c.readAheads.goroutines.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })

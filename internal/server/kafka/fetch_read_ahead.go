@@ -7,6 +7,7 @@ package kafka
 import (
 	"context"
 	"maps"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -38,7 +39,11 @@ type readAhead struct {
 }
 
 // readAheadTable belongs to a connection's writer. The zero value is empty.
-type readAheadTable struct{ byLog map[ids.LogID]*readAhead }
+type readAheadTable struct {
+	byLog map[ids.LogID]*readAhead
+	// goroutines includes those of the reads that have left byLog. The connection waits for them.
+	goroutines sync.WaitGroup
+}
 
 // startReadAheads starts f.nextReads, as far as the budget of responses has ample room. They end with ctx.
 func (f *fetchCall) startReadAheads(ctx context.Context) {
@@ -61,10 +66,11 @@ func (f *fetchCall) startReadAheads(ctx context.Context) {
 			table.byLog = map[ids.LogID]*readAhead{}
 		}
 		table.byLog[selection.Log] = ahead
-		go ahead.run(ctx, &fetchCall{
+		next := &fetchCall{
 			server: f.server, node: f.node, state: f.state, version: f.version,
 			reads: []node.LogRead{selection}, responses: []*kmsg.FetchResponseTopicPartition{{}},
-		})
+		}
+		table.goroutines.Go(func() { ahead.run(ctx, next) })
 	}
 }
 
