@@ -4,7 +4,6 @@ package catalog
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -21,11 +20,16 @@ type Origin struct {
 	Generation   uint32
 	HistoryNonce uint64
 	// CheckpointIndex is that of an uploaded checkpoint, or 0. The frames after it, up to EndByte, are added to its state.
+	// Without a checkpoint they are added to the state of Parent, which needs cluster version 5, or else to an empty one.
 	CheckpointIndex, EndByte, EndOffset uint64
+	// FirstOffset, unless it is 0, replaces that of the checkpoint, because the backup lacks earlier records. It needs cluster version 5.
+	FirstOffset uint64
+	// HasToTime means that the restore was to a requested time. It is false below cluster version 5.
+	HasToTime bool
 	// IsInPlace means that the replicas begin at EndByte, and read the earlier records from the backup until the log has its own copy.
 	// NeedsTails means that the segment objects of the stream may end before that state.
 	IsInPlace, NeedsTails bool
-	// Parent is nil, or the origin of LogID if that log has not copied its own history. It has no Voters.
+	// Parent, unless it is nil, has the stream before its own EndByte: the origin of LogID, or an earlier part of that log. It has no Voters.
 	Parent *Origin
 	// StateHash is that of the result, so that no two replicas start differently.
 	StateHash uint64
@@ -135,22 +139,6 @@ func (s *State) IsTokenKnown(token *Token) bool {
 	return s.TokenByName(token.Name) != nil || s.tokensByHash[token.Hash] != nil || slices.Contains(s.revokedTokens, token.Hash)
 }
 
-// IsSameForBackup reports whether a restore gets the same from s as from older. They may differ in nodes and placement.
-func (s *State) IsSameForBackup(older *State) bool {
-	if s.HistoryID() != older.HistoryID() || s.NextLogID != older.NextLogID ||
-		!maps.EqualFunc(s.tokensByHash, older.tokensByHash, func(_, _ *Token) bool { return true }) {
-		return false
-	}
-	for id := range s.ListChangedLogs(older) {
-		a, b := s.Log(id), older.Log(id)
-		if a == nil || b == nil || a.Settings != b.Settings || a.Deleting != b.Deleting || a.ReplicaCount != b.ReplicaCount ||
-			a.PartitionCount != b.PartitionCount || len(a.Recoveries) != len(b.Recoveries) {
-			return false
-		}
-	}
-	return true
-}
-
 func (o *Origin) toMessage() *catalogv1.Origin {
 	if o == nil {
 		return nil
@@ -159,6 +147,7 @@ func (o *Origin) toMessage() *catalogv1.Origin {
 		StoreUrl: o.StoreURL, ClusterId: o.ClusterID, LogId: uint64(o.LogID), HistoryNonce: o.HistoryNonce,
 		CheckpointIndex: o.CheckpointIndex, EndByte: o.EndByte, StateHash: o.StateHash, Voters: convertIntegers[uint64](o.Voters),
 		Generation: o.Generation, EndOffset: o.EndOffset, InPlace: o.IsInPlace, NeedsTails: o.NeedsTails, Parent: o.Parent.toMessage(),
+		FirstOffset: o.FirstOffset, HasToTime: o.HasToTime,
 	}
 }
 
@@ -171,6 +160,6 @@ func parseOrigin(message *catalogv1.Origin) *Origin {
 		HistoryNonce: message.HistoryNonce, CheckpointIndex: message.CheckpointIndex, EndByte: message.EndByte,
 		StateHash: message.StateHash, Voters: convertIntegers[ids.ReplicaID](message.Voters),
 		Generation: message.Generation, EndOffset: message.EndOffset, IsInPlace: message.InPlace, NeedsTails: message.NeedsTails,
-		Parent: parseOrigin(message.Parent),
+		Parent: parseOrigin(message.Parent), FirstOffset: message.FirstOffset, HasToTime: message.HasToTime,
 	}
 }

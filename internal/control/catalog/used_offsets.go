@@ -81,6 +81,8 @@ type usedOffsets struct {
 
 type deletedName struct {
 	hash, firstOffset uint64
+	// logID is that of the last deleted log of the name, or 0 if a cluster version below 5 has deleted it.
+	logID ids.LogID
 }
 
 func listFilterBits(hash uint64) (bits [nameFilterHashCount]uint32) {
@@ -135,7 +137,21 @@ func (s *State) recordDeletion(log *Log, delta *Delta) {
 	case endOffset > 0:
 		// A consumer that has read every record holds endOffset itself.
 		s.usedOffsets.addName(log.Name, endOffset+1)
+	case s.ClusterVersion() >= ids.ClusterVersion5:
+		s.usedOffsets.addName(log.Name, 0)
 	}
+	if names := s.usedOffsets.recentNames; s.ClusterVersion() >= ids.ClusterVersion5 {
+		names[len(names)-1].logID = log.ID // addName has copied the slice.
+	}
+}
+
+// FindLastDeletedLog returns the ID of the last deleted log called name, or 0 if s has not recorded it.
+func (s *State) FindLastDeletedLog(name string) ids.LogID {
+	hash := xxh3.HashString(name)
+	if index := slices.IndexFunc(s.usedOffsets.recentNames, func(entry deletedName) bool { return entry.hash == hash }); index >= 0 {
+		return s.usedOffsets.recentNames[index].logID
+	}
+	return 0
 }
 
 // recordEarlierDeletions notes the names that tombstones have kept until cluster version 4.
@@ -169,7 +185,7 @@ func (u *usedOffsets) toMessage() *catalogv1.UsedOffsets {
 	}
 	message := &catalogv1.UsedOffsets{Filter: u.filter, FilterOffset: u.filterOffset, CommonOffset: u.commonOffset}
 	message.RecentNames = convertAll(u.recentNames, func(entry deletedName) *catalogv1.DeletedName {
-		return &catalogv1.DeletedName{Hash: entry.hash, FirstOffset: entry.firstOffset}
+		return &catalogv1.DeletedName{Hash: entry.hash, FirstOffset: entry.firstOffset, LogId: uint64(entry.logID)}
 	})
 	return message
 }
@@ -177,7 +193,7 @@ func (u *usedOffsets) toMessage() *catalogv1.UsedOffsets {
 func parseUsedOffsets(message *catalogv1.UsedOffsets) usedOffsets {
 	return usedOffsets{
 		recentNames: convertAll(message.GetRecentNames(), func(entry *catalogv1.DeletedName) deletedName {
-			return deletedName{hash: entry.Hash, firstOffset: entry.FirstOffset}
+			return deletedName{hash: entry.Hash, firstOffset: entry.FirstOffset, logID: ids.LogID(entry.LogId)}
 		}),
 		filter: message.GetFilter(), filterOffset: message.GetFilterOffset(), commonOffset: message.GetCommonOffset(),
 	}

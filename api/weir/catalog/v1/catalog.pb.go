@@ -794,8 +794,12 @@ type Origin struct {
 	InPlace         bool                   `protobuf:"varint,11,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
 	NeedsTails      bool                   `protobuf:"varint,12,opt,name=needs_tails,json=needsTails,proto3" json:"needs_tails,omitempty"`
 	Parent          *Origin                `protobuf:"bytes,13,opt,name=parent,proto3" json:"parent,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 5.
+	HasToTime bool `protobuf:"varint,30,opt,name=has_to_time,json=hasToTime,proto3" json:"has_to_time,omitempty"`
+	// From cluster version 5.
+	FirstOffset   uint64 `protobuf:"varint,31,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -917,6 +921,20 @@ func (x *Origin) GetParent() *Origin {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *Origin) GetHasToTime() bool {
+	if x != nil {
+		return x.HasToTime
+	}
+	return false
+}
+
+func (x *Origin) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
 }
 
 type Recovery struct {
@@ -1154,8 +1172,10 @@ func (x *UsedOffsets) GetCommonOffset() uint64 {
 type DeletedName struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// XXH3-64 of the name.
-	Hash          uint64 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	FirstOffset   uint64 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	Hash        uint64 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	FirstOffset uint64 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// The last deleted log of the name. From cluster version 5.
+	LogId         uint64 `protobuf:"varint,30,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1220,13 @@ func (x *DeletedName) GetHash() uint64 {
 func (x *DeletedName) GetFirstOffset() uint64 {
 	if x != nil {
 		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *DeletedName) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -1433,7 +1460,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12&\n" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
-	"\aclosing\x18) \x01(\bR\aclosing\"\xa9\x03\n" +
+	"\aclosing\x18) \x01(\bR\aclosing\"\xec\x03\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +
@@ -1454,7 +1481,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\bin_place\x18\v \x01(\bR\ainPlace\x12\x1f\n" +
 	"\vneeds_tails\x18\f \x01(\bR\n" +
 	"needsTails\x12/\n" +
-	"\x06parent\x18\r \x01(\v2\x17.weir.catalog.v1.OriginR\x06parent\"\xb4\x02\n" +
+	"\x06parent\x18\r \x01(\v2\x17.weir.catalog.v1.OriginR\x06parent\x12\x1e\n" +
+	"\vhas_to_time\x18\x1e \x01(\bR\thasToTime\x12!\n" +
+	"\ffirst_offset\x18\x1f \x01(\x04R\vfirstOffset\"\xb4\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -1472,10 +1501,11 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\frecent_names\x18\x01 \x03(\v2\x1c.weir.catalog.v1.DeletedNameR\vrecentNames\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\fR\x06filter\x12#\n" +
 	"\rfilter_offset\x18\x03 \x01(\x04R\ffilterOffset\x12#\n" +
-	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"D\n" +
+	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"[\n" +
 	"\vDeletedName\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
-	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\"\xa4\x01\n" +
+	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x15\n" +
+	"\x06log_id\x18\x1e \x01(\x04R\x05logId\"\xa4\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12.\n" +
