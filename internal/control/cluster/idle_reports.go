@@ -70,7 +70,7 @@ func (s *session) beginReportRound(state *catalog.State) *reportRound {
 // addReport keeps report, of a log that is not moving, if all its voters are current. Anything else may change with time.
 func (r *reportRound) addReport(report *clusterv1.LeaderReport) {
 	if len(report.CurrentVoters) == len(report.SettledVoters) && !report.TransferSlow &&
-		len(report.UnusableReplicas)+len(report.ReplicasWithoutHistory) == 0 {
+		len(report.UnusableReplicas)+len(report.ReplicasWithoutHistory)+len(report.EntryLags) == 0 {
 		idle := r.next[ids.LogID(report.LogId)]
 		idle.report = report
 		r.next[ids.LogID(report.LogId)] = idle

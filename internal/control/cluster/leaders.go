@@ -150,7 +150,17 @@ func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 	report := &clusterv1.LeaderReport{
 		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,
 		CurrentVoters: []uint64{uint64(status.ID)}, TransferSlow: status.IsTransferSlow, StoredBytes: status.StoredBytes,
+		TermStartLag: status.LastIndex - min(status.TermStartIndex, status.LastIndex),
 	}
+	addEntryLag := func(member ids.ReplicaID, matchIndex uint64) {
+		if matchIndex >= status.LastIndex {
+			return
+		} else if report.EntryLags == nil {
+			report.EntryLags = map[uint64]uint64{}
+		}
+		report.EntryLags[uint64(member)] = status.LastIndex - matchIndex
+	}
+	addEntryLag(status.ID, status.DurableIndex)
 	if status.LacksHistory {
 		report.ReplicasWithoutHistory = []uint64{uint64(status.ID)}
 	}
@@ -162,6 +172,7 @@ func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 		}
 	}
 	for _, follower := range status.Followers {
+		addEntryLag(follower.ID, follower.MatchIndex)
 		if follower.PauseCount > 0 {
 			if report.PauseCounts == nil {
 				report.PauseCounts = map[uint64]uint32{}

@@ -101,7 +101,7 @@ func (c *Controller) canBeDormant(log *logHistory) bool {
 	if report == nil || !log.load.isIdle() || log.ID == ids.CatalogLog || c.isLeaderInOtherZone(log) {
 		return false
 	}
-	hasProblem := log.damagedNode != 0 || len(log.claims) > 1 ||
+	hasProblem := len(log.damagedNodes) > 0 || len(log.claims) > 1 ||
 		len(log.rollbackNodes)+len(log.pauses)+len(report.PausedReplicas)+len(report.Learners) > 0 ||
 		len(report.UnusableReplicas)+len(report.ReplicasWithoutHistory) > 0
 	isSettled := !log.Moving && len(log.Voters) == log.ReplicaCount && log.ReplicaOn(log.leader) != 0 &&

@@ -87,7 +87,7 @@ func (p *replicaPlanner) planLoan(log *logHistory) bool {
 // canDeferHistory reports whether every absent voter is expected to return, and the others are an intact majority. Otherwise
 // the history may have a single reachable copy, and H1 would refuse another loan.
 func (p *replicaPlanner) canDeferHistory(log *logHistory, absent []ids.ReplicaID) bool {
-	isIntact := log.damagedNode == 0 && len(log.rollbackNodes) == 0
+	isIntact := len(log.damagedNodes)+len(log.rollbackNodes) == 0
 	return isIntact && 2*len(absent) < log.ReplicaCount && !slices.ContainsFunc(absent, p.isOverdue) && !p.isLoanBlocked(log, absent)
 }
 

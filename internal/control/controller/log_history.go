@@ -27,8 +27,8 @@ type logHistory struct {
 	term   uint64
 	// rollbackNodes reported their replica as suspect in this round.
 	rollbackNodes []ids.NodeID
-	// damagedNode reported in this round that its replica cannot start, or is zero.
-	damagedNode ids.NodeID
+	// damagedNodes reported in this round that their replica cannot start.
+	damagedNodes []ids.NodeID
 	// hasUncheckedHolder means that a retiring replica has reported in this round that it may have the only intact copy of some records.
 	hasUncheckedHolder bool
 	load               loadMeter
@@ -103,13 +103,6 @@ func (l *logHistory) isCurrent(voter ids.ReplicaID) bool {
 // hasHistory reports whether the leader knows that replica has every record. It is true before replica is a member.
 func (l *logHistory) hasHistory(replica ids.ReplicaID) bool {
 	return !slices.Contains(l.report.ReplicasWithoutHistory, uint64(replica))
-}
-
-// hasHistoryWithout reports whether every voter that is caught up, other than replica, has every record.
-func (l *logHistory) hasHistoryWithout(replica ids.ReplicaID) bool {
-	return !slices.ContainsFunc(l.report.CurrentVoters, func(voter uint64) bool {
-		return ids.ReplicaID(voter) != replica && !l.hasHistory(ids.ReplicaID(voter))
-	})
 }
 
 // isReplaceable reports whether voter may be replaced for its pauses. During a move that holds only for a learner,

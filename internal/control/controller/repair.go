@@ -28,20 +28,9 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 		log.hasPlannedMove = false
 		return false
 	}
-	// The log has a leader, and so a majority without the replica that does not run. Its node deletes it at once.
-	if log.damagedNode != 0 {
-		if replica := log.ReplicaOn(log.damagedNode); slices.Contains(log.Voters, replica) && log.hasHistoryWithout(replica) {
-			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
-			return true
-		}
-	}
-	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
-	for _, node := range log.rollbackNodes {
-		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) &&
-			slices.Contains(log.report.Learners, uint64(replica)) && log.hasHistoryWithout(replica) {
-			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
-			return true
-		}
+	if replica := log.findRenewableReplica(); replica != 0 {
+		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
+		return true
 	}
 	if hasChanged := p.planLoan(log); hasChanged || log.HasLoan() {
 		return hasChanged

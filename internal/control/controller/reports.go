@@ -48,7 +48,7 @@ func (c *Controller) RecordFirstReport(
 func (r *round) recordReports(reports Reports) {
 	for _, log := range r.awakeLogs {
 		log.rollbackNodes = nil
-		log.damagedNode = 0
+		log.damagedNodes = nil
 		log.hasUncheckedHolder = false
 	}
 	for _, node := range r.nodes {
@@ -78,7 +78,8 @@ func (r *round) recordReport(node *nodeHistory, report *clusterv1.ReconcileLeade
 		log.rollbackNodes = append(log.rollbackNodes, node.ID)
 	}
 	for _, id := range report.GetDamagedLogIds() {
-		r.wakeLog(ids.LogID(id)).damagedNode = node.ID
+		log := r.wakeLog(ids.LogID(id))
+		log.damagedNodes = append(log.damagedNodes, node.ID)
 	}
 	for _, id := range report.GetUncheckedLogIds() {
 		r.wakeLog(ids.LogID(id)).hasUncheckedHolder = true

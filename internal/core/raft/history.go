@@ -66,6 +66,9 @@ func (r *Raft) HasHistoryOnAllVoters() bool {
 		!r.configuration().hasVoter(func(id ids.ReplicaID) bool { return r.getHistoryIndex(id) < r.log.newest.index })
 }
 
+// TermStartIndex returns the index of a leader's first entry. It follows all that earlier leaders have committed.
+func (r *Raft) TermStartIndex() uint64 { return r.leading.firstIndex }
+
 // maybeHoldCommit starts a hold if a majority of voters only has to acknowledge entries that it has been sent. That delays
 // a commit no more than the joint configuration will.
 func (r *Raft) maybeHoldCommit(voters []ids.ReplicaID) {

@@ -91,6 +91,8 @@ type Status struct {
 
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
+	// DurableIndex and TermStartIndex are those of raft.Raft.
+	DurableIndex, TermStartIndex uint64
 	// HasHistoryOnAllVoters is raft.Raft.HasHistoryOnAllVoters.
 	HasHistoryOnAllVoters bool
 	// IsTransferSlow means that every quorum needs fsyncs that make a leadership transfer fail appends.
@@ -247,6 +249,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 	}
 	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }
 	status.StallCause = r.findStallCause(status.Configuration.HasQuorum(isHealthy))
+	status.DurableIndex, status.TermStartIndex = r.core.DurableIndex(), r.core.TermStartIndex()
 	status.HasHistoryOnAllVoters = r.core.HasHistoryOnAllVoters()
 	status.IsTransferSlow = r.isTransferSlow()
 }

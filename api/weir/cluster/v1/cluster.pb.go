@@ -1870,7 +1870,11 @@ type LeaderReport struct {
 	// The members that have not reported to this leader that they have every record.
 	ReplicasWithoutHistory []uint64 `protobuf:"fixed64,12,rep,packed,name=replicas_without_history,json=replicasWithoutHistory,proto3" json:"replicas_without_history,omitempty"`
 	// The size of the log's retained records on a replica that has them all.
-	StoredBytes   uint64 `protobuf:"varint,13,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,13,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// How many of the leader's entries each member has yet to acknowledge, if any.
+	EntryLags map[uint64]uint64 `protobuf:"bytes,14,rep,name=entry_lags,json=entryLags,proto3" json:"entry_lags,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The lag of a member whose last entry is the first one of this term.
+	TermStartLag  uint64 `protobuf:"varint,15,opt,name=term_start_lag,json=termStartLag,proto3" json:"term_start_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1996,6 +2000,328 @@ func (x *LeaderReport) GetStoredBytes() uint64 {
 	return 0
 }
 
+func (x *LeaderReport) GetEntryLags() map[uint64]uint64 {
+	if x != nil {
+		return x.EntryLags
+	}
+	return nil
+}
+
+func (x *LeaderReport) GetTermStartLag() uint64 {
+	if x != nil {
+		return x.TermStartLag
+	}
+	return 0
+}
+
+type DescribeCopiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Queries       []*CopyQuery           `protobuf:"bytes,2,rep,name=queries,proto3" json:"queries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeCopiesRequest) Reset() {
+	*x = DescribeCopiesRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeCopiesRequest) ProtoMessage() {}
+
+func (x *DescribeCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeCopiesRequest.ProtoReflect.Descriptor instead.
+func (*DescribeCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DescribeCopiesRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *DescribeCopiesRequest) GetQueries() []*CopyQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+type CopyQuery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LogId     uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The stream position at which the caller's records end, as a store encodes it.
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyQuery) Reset() {
+	*x = CopyQuery{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyQuery) ProtoMessage() {}
+
+func (x *CopyQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyQuery.ProtoReflect.Descriptor instead.
+func (*CopyQuery) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CopyQuery) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *CopyQuery) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *CopyQuery) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type DescribeCopiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each query.
+	Copies        []*CopyDescription `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeCopiesResponse) Reset() {
+	*x = DescribeCopiesResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeCopiesResponse) ProtoMessage() {}
+
+func (x *DescribeCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeCopiesResponse.ProtoReflect.Descriptor instead.
+func (*DescribeCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DescribeCopiesResponse) GetCopies() []*CopyDescription {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type CopyDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica has all frames from this stream position to the end of the query, on its disk. It is that end if the replica has none of
+	// them, and empty if the replica does not run.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// The replica has other frames at the end of the query.
+	IsDiverged bool `protobuf:"varint,2,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The log's committed first offset.
+	FirstOffset   uint64             `protobuf:"varint,3,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	Uploads       []*UploadedHistory `protobuf:"bytes,4,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyDescription) Reset() {
+	*x = CopyDescription{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyDescription) ProtoMessage() {}
+
+func (x *CopyDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyDescription.ProtoReflect.Descriptor instead.
+func (*CopyDescription) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *CopyDescription) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CopyDescription) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
+}
+
+func (x *CopyDescription) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *CopyDescription) GetUploads() []*UploadedHistory {
+	if x != nil {
+		return x.Uploads
+	}
+	return nil
+}
+
+// UploadedHistory says how far the segment objects of one history of a log reach.
+type UploadedHistory struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nonce      uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	EndByte    uint64                 `protobuf:"varint,3,opt,name=end_byte,json=endByte,proto3" json:"end_byte,omitempty"`
+	EndOffset  uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// The objects are those of the log from which this one was restored.
+	IsOrigin      bool `protobuf:"varint,5,opt,name=is_origin,json=isOrigin,proto3" json:"is_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UploadedHistory) Reset() {
+	*x = UploadedHistory{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UploadedHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UploadedHistory) ProtoMessage() {}
+
+func (x *UploadedHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UploadedHistory.ProtoReflect.Descriptor instead.
+func (*UploadedHistory) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *UploadedHistory) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *UploadedHistory) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *UploadedHistory) GetEndByte() uint64 {
+	if x != nil {
+		return x.EndByte
+	}
+	return 0
+}
+
+func (x *UploadedHistory) GetEndOffset() uint64 {
+	if x != nil {
+		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *UploadedHistory) GetIsOrigin() bool {
+	if x != nil {
+		return x.IsOrigin
+	}
+	return false
+}
+
 type TransferLeadersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -2006,7 +2332,7 @@ type TransferLeadersRequest struct {
 
 func (x *TransferLeadersRequest) Reset() {
 	*x = TransferLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2344,7 @@ func (x *TransferLeadersRequest) String() string {
 func (*TransferLeadersRequest) ProtoMessage() {}
 
 func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2357,7 @@ func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransferLeadersRequest) GetRecipient() *Recipient {
@@ -2059,7 +2385,7 @@ type ControllerCall struct {
 
 func (x *ControllerCall) Reset() {
 	*x = ControllerCall{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2397,7 @@ func (x *ControllerCall) String() string {
 func (*ControllerCall) ProtoMessage() {}
 
 func (x *ControllerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2410,7 @@ func (x *ControllerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCall.ProtoReflect.Descriptor instead.
 func (*ControllerCall) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ControllerCall) GetReconcile() *ReconcileLeadersRequest {
@@ -2112,7 +2438,7 @@ type RelayCallsRequest struct {
 
 func (x *RelayCallsRequest) Reset() {
 	*x = RelayCallsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2450,7 @@ func (x *RelayCallsRequest) String() string {
 func (*RelayCallsRequest) ProtoMessage() {}
 
 func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2463,7 @@ func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RelayCallsRequest) GetRecipient() *Recipient {
@@ -2164,7 +2490,7 @@ type RelayCallsResponse struct {
 
 func (x *RelayCallsResponse) Reset() {
 	*x = RelayCallsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2502,7 @@ func (x *RelayCallsResponse) String() string {
 func (*RelayCallsResponse) ProtoMessage() {}
 
 func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2515,7 @@ func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RelayCallsResponse) GetResponses() map[uint32]*ReconcileLeadersResponse {
@@ -2209,7 +2535,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2547,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2560,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -2259,7 +2585,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2597,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2610,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 type CompareReplicasRequest struct {
@@ -2297,7 +2623,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2635,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2648,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CompareReplicasRequest) GetRecipient() *Recipient {
@@ -2351,7 +2677,7 @@ type CompareReplicasResponse struct {
 
 func (x *CompareReplicasResponse) Reset() {
 	*x = CompareReplicasResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2689,7 @@ func (x *CompareReplicasResponse) String() string {
 func (*CompareReplicasResponse) ProtoMessage() {}
 
 func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2702,7 @@ func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
@@ -2417,7 +2743,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2755,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2768,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplicaDigest) GetLogId() uint64 {
@@ -2528,7 +2854,7 @@ type PrepareRecoveryRequest struct {
 
 func (x *PrepareRecoveryRequest) Reset() {
 	*x = PrepareRecoveryRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2866,7 @@ func (x *PrepareRecoveryRequest) String() string {
 func (*PrepareRecoveryRequest) ProtoMessage() {}
 
 func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2879,7 @@ func (x *PrepareRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PrepareRecoveryRequest) GetRecipient() *Recipient {
@@ -2592,7 +2918,7 @@ type PrepareRecoveryResponse struct {
 
 func (x *PrepareRecoveryResponse) Reset() {
 	*x = PrepareRecoveryResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2930,7 @@ func (x *PrepareRecoveryResponse) String() string {
 func (*PrepareRecoveryResponse) ProtoMessage() {}
 
 func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[37]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2943,7 @@ func (x *PrepareRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*PrepareRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 type ForceSoleVoterRequest struct {
@@ -2633,7 +2959,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2971,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[38]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2984,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -2697,7 +3023,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +3035,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[39]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +3048,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 type FindStoredOffsetRequest struct {
@@ -2751,7 +3077,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +3089,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[40]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +3102,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{40}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -2879,7 +3205,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3217,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[41]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3230,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{41}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -2999,7 +3325,7 @@ type MissingHistory struct {
 
 func (x *MissingHistory) Reset() {
 	*x = MissingHistory{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3337,7 @@ func (x *MissingHistory) String() string {
 func (*MissingHistory) ProtoMessage() {}
 
 func (x *MissingHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[42]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3350,7 @@ func (x *MissingHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHistory.ProtoReflect.Descriptor instead.
 func (*MissingHistory) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{42}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MissingHistory) GetPrefixEndOffset() uint64 {
@@ -3059,7 +3385,7 @@ type UnverifiedRun struct {
 
 func (x *UnverifiedRun) Reset() {
 	*x = UnverifiedRun{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3397,7 @@ func (x *UnverifiedRun) String() string {
 func (*UnverifiedRun) ProtoMessage() {}
 
 func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[43]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3410,7 @@ func (x *UnverifiedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedRun.ProtoReflect.Descriptor instead.
 func (*UnverifiedRun) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{43}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UnverifiedRun) GetFirstOffset() uint64 {
@@ -3114,7 +3440,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3452,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[44]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3465,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{44}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -3173,7 +3499,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3511,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[45]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3524,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{45}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -3227,7 +3553,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3565,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[46]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3578,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{46}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -3426,7 +3752,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x12\n" +
 	"\x10_disk_room_bytesJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"\xda\x04\n" +
+	"\"\x8b\x06\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -3441,10 +3767,41 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	" \x01(\bR\ftransferSlow\x12+\n" +
 	"\x11unusable_replicas\x18\v \x03(\x06R\x10unusableReplicas\x128\n" +
 	"\x18replicas_without_history\x18\f \x03(\x06R\x16replicasWithoutHistory\x12!\n" +
-	"\fstored_bytes\x18\r \x01(\x04R\vstoredBytes\x1a>\n" +
+	"\fstored_bytes\x18\r \x01(\x04R\vstoredBytes\x12K\n" +
+	"\n" +
+	"entry_lags\x18\x0e \x03(\v2,.weir.cluster.v1.LeaderReport.EntryLagsEntryR\tentryLags\x12$\n" +
+	"\x0eterm_start_lag\x18\x0f \x01(\x04R\ftermStartLag\x1a>\n" +
 	"\x10PauseCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
+	"\x0eEntryLagsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x01\n" +
+	"\x15DescribeCopiesRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x124\n" +
+	"\aqueries\x18\x02 \x03(\v2\x1a.weir.cluster.v1.CopyQueryR\aqueries\"S\n" +
+	"\tCopyQuery\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x06R\treplicaId\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"R\n" +
+	"\x16DescribeCopiesResponse\x128\n" +
+	"\x06copies\x18\x01 \x03(\v2 .weir.cluster.v1.CopyDescriptionR\x06copies\"\xa7\x01\n" +
+	"\x0fCopyDescription\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1f\n" +
+	"\vis_diverged\x18\x02 \x01(\bR\n" +
+	"isDiverged\x12!\n" +
+	"\ffirst_offset\x18\x03 \x01(\x04R\vfirstOffset\x12:\n" +
+	"\auploads\x18\x04 \x03(\v2 .weir.cluster.v1.UploadedHistoryR\auploads\"\x9e\x01\n" +
+	"\x0fUploadedHistory\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x19\n" +
+	"\bend_byte\x18\x03 \x01(\x04R\aendByte\x12\x1d\n" +
+	"\n" +
+	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x1b\n" +
+	"\tis_origin\x18\x05 \x01(\bR\bisOrigin\"\x91\x01\n" +
 	"\x16TransferLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12=\n" +
 	"\ttransfers\x18\x02 \x03(\v2\x1f.weir.cluster.v1.LeaderTransferR\ttransfers\"\x9d\x01\n" +
@@ -3549,7 +3906,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\alog_ids\x18\x02 \x03(\x04R\x06logIds\"b\n" +
 	"\x13FindLeadersResponse\x12&\n" +
 	"\x0fleader_node_ids\x18\x01 \x03(\rR\rleaderNodeIds\x12#\n" +
-	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xf9\f\n" +
+	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xdc\r\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
@@ -3568,7 +3925,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fCompareReplicas\x12'.weir.cluster.v1.CompareReplicasRequest\x1a(.weir.cluster.v1.CompareReplicasResponse\x12d\n" +
 	"\x0fPrepareRecovery\x12'.weir.cluster.v1.PrepareRecoveryRequest\x1a(.weir.cluster.v1.PrepareRecoveryResponse\x12a\n" +
 	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponse\x12g\n" +
-	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
+	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponse\x12a\n" +
+	"\x0eDescribeCopies\x12&.weir.cluster.v1.DescribeCopiesRequest\x1a'.weir.cluster.v1.DescribeCopiesResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
 
 var (
 	file_weir_cluster_v1_cluster_proto_rawDescOnce sync.Once
@@ -3583,7 +3941,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
@@ -3613,30 +3971,36 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*ReconcileLeadersRequest)(nil),   // 25: weir.cluster.v1.ReconcileLeadersRequest
 	(*ReconcileLeadersResponse)(nil),  // 26: weir.cluster.v1.ReconcileLeadersResponse
 	(*LeaderReport)(nil),              // 27: weir.cluster.v1.LeaderReport
-	(*TransferLeadersRequest)(nil),    // 28: weir.cluster.v1.TransferLeadersRequest
-	(*ControllerCall)(nil),            // 29: weir.cluster.v1.ControllerCall
-	(*RelayCallsRequest)(nil),         // 30: weir.cluster.v1.RelayCallsRequest
-	(*RelayCallsResponse)(nil),        // 31: weir.cluster.v1.RelayCallsResponse
-	(*LeaderTransfer)(nil),            // 32: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),   // 33: weir.cluster.v1.TransferLeadersResponse
-	(*CompareReplicasRequest)(nil),    // 34: weir.cluster.v1.CompareReplicasRequest
-	(*CompareReplicasResponse)(nil),   // 35: weir.cluster.v1.CompareReplicasResponse
-	(*ReplicaDigest)(nil),             // 36: weir.cluster.v1.ReplicaDigest
-	(*PrepareRecoveryRequest)(nil),    // 37: weir.cluster.v1.PrepareRecoveryRequest
-	(*PrepareRecoveryResponse)(nil),   // 38: weir.cluster.v1.PrepareRecoveryResponse
-	(*ForceSoleVoterRequest)(nil),     // 39: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),    // 40: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),   // 41: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil),  // 42: weir.cluster.v1.FindStoredOffsetResponse
-	(*MissingHistory)(nil),            // 43: weir.cluster.v1.MissingHistory
-	(*UnverifiedRun)(nil),             // 44: weir.cluster.v1.UnverifiedRun
-	(*StoppedReplica)(nil),            // 45: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),        // 46: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),       // 47: weir.cluster.v1.FindLeadersResponse
-	nil,                               // 48: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                               // 49: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                               // 50: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                               // 51: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(*DescribeCopiesRequest)(nil),     // 28: weir.cluster.v1.DescribeCopiesRequest
+	(*CopyQuery)(nil),                 // 29: weir.cluster.v1.CopyQuery
+	(*DescribeCopiesResponse)(nil),    // 30: weir.cluster.v1.DescribeCopiesResponse
+	(*CopyDescription)(nil),           // 31: weir.cluster.v1.CopyDescription
+	(*UploadedHistory)(nil),           // 32: weir.cluster.v1.UploadedHistory
+	(*TransferLeadersRequest)(nil),    // 33: weir.cluster.v1.TransferLeadersRequest
+	(*ControllerCall)(nil),            // 34: weir.cluster.v1.ControllerCall
+	(*RelayCallsRequest)(nil),         // 35: weir.cluster.v1.RelayCallsRequest
+	(*RelayCallsResponse)(nil),        // 36: weir.cluster.v1.RelayCallsResponse
+	(*LeaderTransfer)(nil),            // 37: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),   // 38: weir.cluster.v1.TransferLeadersResponse
+	(*CompareReplicasRequest)(nil),    // 39: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),   // 40: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),             // 41: weir.cluster.v1.ReplicaDigest
+	(*PrepareRecoveryRequest)(nil),    // 42: weir.cluster.v1.PrepareRecoveryRequest
+	(*PrepareRecoveryResponse)(nil),   // 43: weir.cluster.v1.PrepareRecoveryResponse
+	(*ForceSoleVoterRequest)(nil),     // 44: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),    // 45: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),   // 46: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil),  // 47: weir.cluster.v1.FindStoredOffsetResponse
+	(*MissingHistory)(nil),            // 48: weir.cluster.v1.MissingHistory
+	(*UnverifiedRun)(nil),             // 49: weir.cluster.v1.UnverifiedRun
+	(*StoppedReplica)(nil),            // 50: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 51: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 52: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 53: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 54: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 55: weir.cluster.v1.LeaderReport.EntryLagsEntry
+	nil,                               // 56: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 57: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	6,  // 0: weir.cluster.v1.JoinResponse.position:type_name -> weir.cluster.v1.CatalogPosition
@@ -3655,66 +4019,73 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 13: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 14: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	27, // 15: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	48, // 16: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	49, // 17: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
-	1,  // 18: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	32, // 19: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	25, // 20: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
-	28, // 21: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
-	1,  // 22: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	50, // 23: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	51, // 24: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
-	1,  // 25: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	36, // 26: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	36, // 27: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 28: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 29: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 30: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	45, // 31: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	44, // 32: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
-	43, // 33: weir.cluster.v1.FindStoredOffsetResponse.missing_history:type_name -> weir.cluster.v1.MissingHistory
-	1,  // 34: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	29, // 35: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	26, // 36: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 37: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 38: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	7,  // 39: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	10, // 40: weir.cluster.v1.ClusterService.FetchCatalogPage:input_type -> weir.cluster.v1.FetchCatalogPageRequest
-	12, // 41: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	15, // 42: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	18, // 43: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	21, // 44: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
-	23, // 45: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
-	25, // 46: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	28, // 47: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	46, // 48: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	30, // 49: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	34, // 50: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	37, // 51: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
-	39, // 52: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	41, // 53: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 54: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 55: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	8,  // 56: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	11, // 57: weir.cluster.v1.ClusterService.FetchCatalogPage:output_type -> weir.cluster.v1.FetchCatalogPageResponse
-	13, // 58: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	17, // 59: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	19, // 60: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	22, // 61: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
-	24, // 62: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
-	26, // 63: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	33, // 64: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	47, // 65: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	31, // 66: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	35, // 67: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	38, // 68: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
-	40, // 69: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	42, // 70: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	54, // [54:71] is the sub-list for method output_type
-	37, // [37:54] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	53, // 16: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	54, // 17: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	55, // 18: weir.cluster.v1.LeaderReport.entry_lags:type_name -> weir.cluster.v1.LeaderReport.EntryLagsEntry
+	1,  // 19: weir.cluster.v1.DescribeCopiesRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	29, // 20: weir.cluster.v1.DescribeCopiesRequest.queries:type_name -> weir.cluster.v1.CopyQuery
+	31, // 21: weir.cluster.v1.DescribeCopiesResponse.copies:type_name -> weir.cluster.v1.CopyDescription
+	32, // 22: weir.cluster.v1.CopyDescription.uploads:type_name -> weir.cluster.v1.UploadedHistory
+	1,  // 23: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	37, // 24: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	25, // 25: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
+	33, // 26: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
+	1,  // 27: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	56, // 28: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	57, // 29: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	1,  // 30: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	41, // 31: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	41, // 32: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 33: weir.cluster.v1.PrepareRecoveryRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 34: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 35: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	50, // 36: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	49, // 37: weir.cluster.v1.FindStoredOffsetResponse.unverified_runs:type_name -> weir.cluster.v1.UnverifiedRun
+	48, // 38: weir.cluster.v1.FindStoredOffsetResponse.missing_history:type_name -> weir.cluster.v1.MissingHistory
+	1,  // 39: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	34, // 40: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	26, // 41: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 42: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 43: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	7,  // 44: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	10, // 45: weir.cluster.v1.ClusterService.FetchCatalogPage:input_type -> weir.cluster.v1.FetchCatalogPageRequest
+	12, // 46: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	15, // 47: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	18, // 48: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	21, // 49: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	23, // 50: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	25, // 51: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	33, // 52: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	51, // 53: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	35, // 54: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	39, // 55: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	42, // 56: weir.cluster.v1.ClusterService.PrepareRecovery:input_type -> weir.cluster.v1.PrepareRecoveryRequest
+	44, // 57: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	46, // 58: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	28, // 59: weir.cluster.v1.ClusterService.DescribeCopies:input_type -> weir.cluster.v1.DescribeCopiesRequest
+	3,  // 60: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 61: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	8,  // 62: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	11, // 63: weir.cluster.v1.ClusterService.FetchCatalogPage:output_type -> weir.cluster.v1.FetchCatalogPageResponse
+	13, // 64: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	17, // 65: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	19, // 66: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	22, // 67: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	24, // 68: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	26, // 69: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	38, // 70: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	52, // 71: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	36, // 72: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	40, // 73: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	43, // 74: weir.cluster.v1.ClusterService.PrepareRecovery:output_type -> weir.cluster.v1.PrepareRecoveryResponse
+	45, // 75: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	47, // 76: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	30, // 77: weir.cluster.v1.ClusterService.DescribeCopies:output_type -> weir.cluster.v1.DescribeCopiesResponse
+	60, // [60:78] is the sub-list for method output_type
+	42, // [42:60] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -3723,14 +4094,14 @@ func file_weir_cluster_v1_cluster_proto_init() {
 		return
 	}
 	file_weir_cluster_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
-	file_weir_cluster_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

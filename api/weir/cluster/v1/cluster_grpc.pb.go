@@ -36,6 +36,7 @@ const (
 	ClusterService_PrepareRecovery_FullMethodName   = "/weir.cluster.v1.ClusterService/PrepareRecovery"
 	ClusterService_ForceSoleVoter_FullMethodName    = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
 	ClusterService_FindStoredOffset_FullMethodName  = "/weir.cluster.v1.ClusterService/FindStoredOffset"
+	ClusterService_DescribeCopies_FullMethodName    = "/weir.cluster.v1.ClusterService/DescribeCopies"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -80,6 +81,8 @@ type ClusterServiceClient interface {
 	ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
 	FindStoredOffset(ctx context.Context, in *FindStoredOffsetRequest, opts ...grpc.CallOption) (*FindStoredOffsetResponse, error)
+	// DescribeCopies reports which of the records that the caller is about to delete the called node's replicas have.
+	DescribeCopies(ctx context.Context, in *DescribeCopiesRequest, opts ...grpc.CallOption) (*DescribeCopiesResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -260,6 +263,16 @@ func (c *clusterServiceClient) FindStoredOffset(ctx context.Context, in *FindSto
 	return out, nil
 }
 
+func (c *clusterServiceClient) DescribeCopies(ctx context.Context, in *DescribeCopiesRequest, opts ...grpc.CallOption) (*DescribeCopiesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DescribeCopiesResponse)
+	err := c.cc.Invoke(ctx, ClusterService_DescribeCopies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -302,6 +315,8 @@ type ClusterServiceServer interface {
 	ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
 	FindStoredOffset(context.Context, *FindStoredOffsetRequest) (*FindStoredOffsetResponse, error)
+	// DescribeCopies reports which of the records that the caller is about to delete the called node's replicas have.
+	DescribeCopies(context.Context, *DescribeCopiesRequest) (*DescribeCopiesResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -362,6 +377,9 @@ func (UnimplementedClusterServiceServer) ForceSoleVoter(context.Context, *ForceS
 }
 func (UnimplementedClusterServiceServer) FindStoredOffset(context.Context, *FindStoredOffsetRequest) (*FindStoredOffsetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindStoredOffset not implemented")
+}
+func (UnimplementedClusterServiceServer) DescribeCopies(context.Context, *DescribeCopiesRequest) (*DescribeCopiesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DescribeCopies not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -690,6 +708,24 @@ func _ClusterService_FindStoredOffset_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_DescribeCopies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DescribeCopiesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).DescribeCopies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_DescribeCopies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).DescribeCopies(ctx, req.(*DescribeCopiesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -764,6 +800,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindStoredOffset",
 			Handler:    _ClusterService_FindStoredOffset_Handler,
+		},
+		{
+			MethodName: "DescribeCopies",
+			Handler:    _ClusterService_DescribeCopies_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
