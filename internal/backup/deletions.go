@@ -143,9 +143,6 @@ func (s *Service) uploadClosedLogs(ctx context.Context, local *node.Node, logs [
 
 // uploadClosedLog reports whether log needs no further upload.
 func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids.LogID) (isUploaded bool, err error) {
-	if s.stores.IsDisabled {
-		return true, nil
-	}
 	var status replica.Status
 	var isClosed bool
 	if local.InspectReplica(ctx, log, true, func(r *replica.Replica) { status, isClosed = r.Status(), r.IsClosed() }) != nil || !isClosed {

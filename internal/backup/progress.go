@@ -26,6 +26,8 @@ type logProgress struct {
 	retention sequencer.Retention
 	// requestedOffset is the highest of Service.RequestSegment.
 	requestedOffset uint64
+	// unansweredIndex is that of the last checkpoint in a tail object whose upload has failed, but may have taken effect.
+	unansweredIndex uint64
 	// settledIndex is an applied index at which the log needs no tail object and no entry, or 0.
 	settledIndex uint64
 	// segmentTime is the earliest time of the next segment upload. isUploadingSegment excludes a concurrent one.

@@ -52,6 +52,7 @@ type Service struct {
 	pendingTimes    pendingTimeCache
 	// mustUploadCatalog requests a catalog object although the catalog has not changed.
 	mustUploadCatalog atomic.Bool
+	absentStore       absentStoreState
 
 	origins        originTable
 	restoringCount atomic.Int64
@@ -74,7 +75,9 @@ func (s *Service) Run(ctx context.Context) {
 	jobs.Go(func() { (&restorer{Service: s}).restoreReplicas(ctx) })
 	jobs.Go(func() { s.sampleStatus(ctx) })
 	jobs.Go(func() { s.finishClosingLogs(ctx) })
-	if s.stores.URL != "" {
+	if s.stores.URL == "" {
+		jobs.Go(func() { s.watchOtherNodes(ctx) })
+	} else {
 		jobs.Go(func() { s.watchStore(ctx) })
 		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests, s.newTailUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })

@@ -95,11 +95,14 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 		}
 	}
 	// A rolling upgrade waits for a healthy status, and the backup waits for the upgrade.
-	if local == nil || s.member.ClusterVersion() < ids.ClusterVersion4 || s.stores.IsDisabled || (s.stores.URL == "" && s.member.Catalog().ObjectStore == "") {
+	if local == nil || s.member.ClusterVersion() < ids.ClusterVersion4 {
 		return status
 	}
 	if s.stores.URL == "" {
-		status.Error = "the cluster has a backup, but the node runs without --object-store"
+		status.Error, status.IsInTransition = s.describeAbsentStore()
+		if status.Error == "" {
+			return status
+		}
 	}
 	led := s.listLedLogs(local)
 	status.LedLogCount = uint32(len(led))

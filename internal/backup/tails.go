@@ -107,7 +107,7 @@ func (r *tailRound) addLog(ctx context.Context, log ids.LogID, mayRead bool) err
 	progress := r.progress.addCapture(c)
 	mark := progress.uploads.GetEnd()
 	isKept := r.local.FreeKeptFrames(log, mark.Byte)
-	if c.isCoveredBy(mark) {
+	if c.isCoveredBy(mark) && mark.Index >= progress.unansweredIndex {
 		r.settleLog(c, progress.uploads)
 		return nil
 	} else if !isKept && !mayRead && mark.Byte < c.mark.Byte && !progress.hasBacklog() {
@@ -152,6 +152,11 @@ func (r *tailRound) putObject(ctx context.Context) error {
 		return nil
 	}
 	if err := r.target.PutTail(ctx, r.member.NodeID(), &r.builder); err != nil {
+		for _, failed := range r.ranges {
+			r.progress.updateProgress(failed.capture.log, failed.capture.history, func(p *logProgress) {
+				p.unansweredIndex = max(p.unansweredIndex, failed.mark.Index)
+			})
+		}
 		return err
 	}
 	for _, uploaded := range r.ranges {

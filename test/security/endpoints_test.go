@@ -60,6 +60,7 @@ var expectedAccess = map[string][]string{
 	"CreateLogs": logAdmins, "DeleteLog": logAdmins, "UpdateLog": logAdmins, "TrimLog": logAdmins, "Verify": logAdmins,
 	"GetStatus": monitors, "GetNodeStatus": monitors, "ListNodes": monitors,
 	"MoveReplica": clusterAdmins, "TransferLeader": clusterAdmins, "RecoverLog": clusterAdmins, "ComputeHashes": clusterAdmins,
+	"RequestUploads": clusterAdmins,
 	"SetFaults": clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
 	"ReadArchive": clusterAdmins, "DeleteArchive": clusterAdmins,
 	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins, "UndeleteLog": clusterAdmins,

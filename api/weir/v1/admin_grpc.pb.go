@@ -37,6 +37,7 @@ const (
 	AdminService_ComputeHashes_FullMethodName    = "/weir.v1.AdminService/ComputeHashes"
 	AdminService_GetBackupStatus_FullMethodName  = "/weir.v1.AdminService/GetBackupStatus"
 	AdminService_VerifyBackup_FullMethodName     = "/weir.v1.AdminService/VerifyBackup"
+	AdminService_RequestUploads_FullMethodName   = "/weir.v1.AdminService/RequestUploads"
 	AdminService_Restore_FullMethodName          = "/weir.v1.AdminService/Restore"
 	AdminService_UndeleteLog_FullMethodName      = "/weir.v1.AdminService/UndeleteLog"
 	AdminService_SetFaults_FullMethodName        = "/weir.v1.AdminService/SetFaults"
@@ -97,6 +98,8 @@ type AdminServiceClient interface {
 	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*GetBackupStatusResponse, error)
 	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
 	VerifyBackup(ctx context.Context, in *VerifyBackupRequest, opts ...grpc.CallOption) (*VerifyBackupResponse, error)
+	// RequestUploads makes the called node put the recent records of logs into segment objects soon. The nodes call it on each other.
+	RequestUploads(ctx context.Context, in *RequestUploadsRequest, opts ...grpc.CallOption) (*RequestUploadsResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
 	Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error)
 	// UndeleteLog creates a deleted log again from the cluster's backup, and returns once it takes appends.
@@ -314,6 +317,16 @@ func (c *adminServiceClient) VerifyBackup(ctx context.Context, in *VerifyBackupR
 	return out, nil
 }
 
+func (c *adminServiceClient) RequestUploads(ctx context.Context, in *RequestUploadsRequest, opts ...grpc.CallOption) (*RequestUploadsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RequestUploadsResponse)
+	err := c.cc.Invoke(ctx, AdminService_RequestUploads_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) Restore(ctx context.Context, in *RestoreRequest, opts ...grpc.CallOption) (*RestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreResponse)
@@ -489,6 +502,8 @@ type AdminServiceServer interface {
 	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*GetBackupStatusResponse, error)
 	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
 	VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error)
+	// RequestUploads makes the called node put the recent records of logs into segment objects soon. The nodes call it on each other.
+	RequestUploads(context.Context, *RequestUploadsRequest) (*RequestUploadsResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
 	Restore(context.Context, *RestoreRequest) (*RestoreResponse, error)
 	// UndeleteLog creates a deleted log again from the cluster's backup, and returns once it takes appends.
@@ -579,6 +594,9 @@ func (UnimplementedAdminServiceServer) GetBackupStatus(context.Context, *GetBack
 }
 func (UnimplementedAdminServiceServer) VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) RequestUploads(context.Context, *RequestUploadsRequest) (*RequestUploadsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RequestUploads not implemented")
 }
 func (UnimplementedAdminServiceServer) Restore(context.Context, *RestoreRequest) (*RestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Restore not implemented")
@@ -964,6 +982,24 @@ func _AdminService_VerifyBackup_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_RequestUploads_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RequestUploadsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).RequestUploads(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_RequestUploads_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).RequestUploads(ctx, req.(*RequestUploadsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_Restore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RestoreRequest)
 	if err := dec(in); err != nil {
@@ -1276,6 +1312,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VerifyBackup",
 			Handler:    _AdminService_VerifyBackup_Handler,
+		},
+		{
+			MethodName: "RequestUploads",
+			Handler:    _AdminService_RequestUploads_Handler,
 		},
 		{
 			MethodName: "Restore",

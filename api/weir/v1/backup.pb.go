@@ -177,8 +177,11 @@ type NodeBackupStatus struct {
 	DependentLogCount uint32 `protobuf:"varint,20,opt,name=dependent_log_count,json=dependentLogCount,proto3" json:"dependent_log_count,omitempty"`
 	// Why the node cannot replace a lost object, evict uploaded records, or reach the only copy of those that it has evicted.
 	EvictionError string `protobuf:"bytes,90,opt,name=eviction_error,json=evictionError,proto3" json:"eviction_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node lacks the store as a step of a rolling restart may leave it: it has run since before the backup began, or runs with
+	// --object-store=none. Its pending records do not degrade the cluster, because only the next restarts can change them.
+	IsInTransition bool `protobuf:"varint,30,opt,name=is_in_transition,json=isInTransition,proto3" json:"is_in_transition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeBackupStatus) Reset() {
@@ -295,6 +298,103 @@ func (x *NodeBackupStatus) GetEvictionError() string {
 	return ""
 }
 
+func (x *NodeBackupStatus) GetIsInTransition() bool {
+	if x != nil {
+		return x.IsInTransition
+	}
+	return false
+}
+
+type RequestUploadsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The called node ignores the logs that it does not lead.
+	LogIds []uint64 `protobuf:"varint,1,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	// Also seals their open segments, so that their replicas can evict them.
+	Seal          bool `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestUploadsRequest) Reset() {
+	*x = RequestUploadsRequest{}
+	mi := &file_weir_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestUploadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestUploadsRequest) ProtoMessage() {}
+
+func (x *RequestUploadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestUploadsRequest.ProtoReflect.Descriptor instead.
+func (*RequestUploadsRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RequestUploadsRequest) GetLogIds() []uint64 {
+	if x != nil {
+		return x.LogIds
+	}
+	return nil
+}
+
+func (x *RequestUploadsRequest) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
+}
+
+type RequestUploadsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestUploadsResponse) Reset() {
+	*x = RequestUploadsResponse{}
+	mi := &file_weir_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestUploadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestUploadsResponse) ProtoMessage() {}
+
+func (x *RequestUploadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestUploadsResponse.ProtoReflect.Descriptor instead.
+func (*RequestUploadsResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
 type VerifyBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -303,7 +403,7 @@ type VerifyBackupRequest struct {
 
 func (x *VerifyBackupRequest) Reset() {
 	*x = VerifyBackupRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[3]
+	mi := &file_weir_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +415,7 @@ func (x *VerifyBackupRequest) String() string {
 func (*VerifyBackupRequest) ProtoMessage() {}
 
 func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[3]
+	mi := &file_weir_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +428,7 @@ func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBackupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 type VerifyBackupResponse struct {
@@ -345,7 +445,7 @@ type VerifyBackupResponse struct {
 
 func (x *VerifyBackupResponse) Reset() {
 	*x = VerifyBackupResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[4]
+	mi := &file_weir_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +457,7 @@ func (x *VerifyBackupResponse) String() string {
 func (*VerifyBackupResponse) ProtoMessage() {}
 
 func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[4]
+	mi := &file_weir_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +470,7 @@ func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBackupResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VerifyBackupResponse) GetCheckedCount() uint32 {
@@ -415,7 +515,7 @@ type BackupLog struct {
 
 func (x *BackupLog) Reset() {
 	*x = BackupLog{}
-	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	mi := &file_weir_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +527,7 @@ func (x *BackupLog) String() string {
 func (*BackupLog) ProtoMessage() {}
 
 func (x *BackupLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	mi := &file_weir_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +540,7 @@ func (x *BackupLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLog.ProtoReflect.Descriptor instead.
 func (*BackupLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupLog) GetName() string {
@@ -493,7 +593,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +605,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +618,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreRequest) GetObjectStore() string {
@@ -591,7 +691,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[7]
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +703,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[7]
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +716,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreResponse) GetClusterId() string {
@@ -688,7 +788,7 @@ type UndeleteLogRequest struct {
 
 func (x *UndeleteLogRequest) Reset() {
 	*x = UndeleteLogRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	mi := &file_weir_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +800,7 @@ func (x *UndeleteLogRequest) String() string {
 func (*UndeleteLogRequest) ProtoMessage() {}
 
 func (x *UndeleteLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	mi := &file_weir_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +813,7 @@ func (x *UndeleteLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteLogRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndeleteLogRequest) GetName() string {
@@ -752,7 +852,7 @@ type UndeleteLogResponse struct {
 
 func (x *UndeleteLogResponse) Reset() {
 	*x = UndeleteLogResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	mi := &file_weir_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +864,7 @@ func (x *UndeleteLogResponse) String() string {
 func (*UndeleteLogResponse) ProtoMessage() {}
 
 func (x *UndeleteLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	mi := &file_weir_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +877,7 @@ func (x *UndeleteLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteLogResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UndeleteLogResponse) GetLog() *BackupLog {
@@ -828,7 +928,7 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\x11pending_log_count\x18\x03 \x01(\rR\x0fpendingLogCount\x120\n" +
 	"\x14unreported_log_count\x18\x04 \x01(\rR\x12unreportedLogCount\x12/\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x19.weir.v1.NodeBackupStatusR\x05nodes\x12.\n" +
-	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\"\xeb\x03\n" +
+	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\"\x95\x04\n" +
 	"\x10NodeBackupStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12!\n" +
 	"\fobject_store\x18\x02 \x01(\tR\vobjectStore\x124\n" +
@@ -842,7 +942,12 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\x10collection_error\x18\n" +
 	" \x01(\tR\x0fcollectionError\x12.\n" +
 	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\x12%\n" +
-	"\x0eeviction_error\x18Z \x01(\tR\revictionError\"\x15\n" +
+	"\x0eeviction_error\x18Z \x01(\tR\revictionError\x12(\n" +
+	"\x10is_in_transition\x18\x1e \x01(\bR\x0eisInTransition\"D\n" +
+	"\x15RequestUploadsRequest\x12\x17\n" +
+	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\x18\n" +
+	"\x16RequestUploadsResponse\"\x15\n" +
 	"\x13VerifyBackupRequest\"\xb5\x01\n" +
 	"\x14VerifyBackupResponse\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\rR\fcheckedCount\x12#\n" +
@@ -899,24 +1004,26 @@ func file_weir_v1_backup_proto_rawDescGZIP() []byte {
 	return file_weir_v1_backup_proto_rawDescData
 }
 
-var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_weir_v1_backup_proto_goTypes = []any{
 	(*GetBackupStatusRequest)(nil),  // 0: weir.v1.GetBackupStatusRequest
 	(*GetBackupStatusResponse)(nil), // 1: weir.v1.GetBackupStatusResponse
 	(*NodeBackupStatus)(nil),        // 2: weir.v1.NodeBackupStatus
-	(*VerifyBackupRequest)(nil),     // 3: weir.v1.VerifyBackupRequest
-	(*VerifyBackupResponse)(nil),    // 4: weir.v1.VerifyBackupResponse
-	(*BackupLog)(nil),               // 5: weir.v1.BackupLog
-	(*RestoreRequest)(nil),          // 6: weir.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 7: weir.v1.RestoreResponse
-	(*UndeleteLogRequest)(nil),      // 8: weir.v1.UndeleteLogRequest
-	(*UndeleteLogResponse)(nil),     // 9: weir.v1.UndeleteLogResponse
+	(*RequestUploadsRequest)(nil),   // 3: weir.v1.RequestUploadsRequest
+	(*RequestUploadsResponse)(nil),  // 4: weir.v1.RequestUploadsResponse
+	(*VerifyBackupRequest)(nil),     // 5: weir.v1.VerifyBackupRequest
+	(*VerifyBackupResponse)(nil),    // 6: weir.v1.VerifyBackupResponse
+	(*BackupLog)(nil),               // 7: weir.v1.BackupLog
+	(*RestoreRequest)(nil),          // 8: weir.v1.RestoreRequest
+	(*RestoreResponse)(nil),         // 9: weir.v1.RestoreResponse
+	(*UndeleteLogRequest)(nil),      // 10: weir.v1.UndeleteLogRequest
+	(*UndeleteLogResponse)(nil),     // 11: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_backup_proto_depIdxs = []int32{
 	2, // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
-	5, // 1: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
-	5, // 2: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
-	5, // 3: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
+	7, // 1: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
+	7, // 2: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
+	7, // 3: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -935,7 +1042,7 @@ func file_weir_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_backup_proto_rawDesc), len(file_weir_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,12 +67,13 @@ func (u Uploads) Merge(other Uploads, now int64) Uploads {
 // Uploads returns what the committed entries say about the object store.
 func (s *logState) Uploads() Uploads { return s.uploads }
 
-// ComputeUploadHash hashes the state that a backup needs and that can change without a frame.
+// ComputeUploadHash hashes the state that a backup needs and that can change without a frame. With the revisions, a cursor that returns
+// to an uploaded value changes the hash, because an upload without an answer may have stored the value in between.
 func (s *logState) ComputeUploadHash() uint64 {
 	data := appendVarints(nil, s.firstOffset, s.history.minOffset)
 	for _, name := range slices.Sorted(maps.Keys(s.cursors)) {
 		cursor := s.cursors[name]
-		data = appendVarints(data, cursor.offset, uint64(len(name)), uint64(len(cursor.metadata)))
+		data = appendVarints(data, cursor.offset, cursor.revision, uint64(len(name)), uint64(len(cursor.metadata)))
 		data = append(append(data, name...), cursor.metadata...)
 	}
 	return xxh3.Hash(data)

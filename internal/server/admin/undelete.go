@@ -60,8 +60,9 @@ func (s *Service) planDeletionUpload(ctx context.Context, request *weirv1.Delete
 	if state := s.cluster.Catalog(); state.ObjectStore == "" && s.Backup != nil && s.Backup.URL() != "" && state.ClusterVersion() >= ids.ClusterVersion4 {
 		storeErr = s.Backup.WaitForStore(ctx)
 	}
+	hasEndedBackup := s.Backup != nil && s.hasEndedBackup(ctx, s.cluster.Catalog())
 	return func(ctx context.Context, state *catalog.State, logs []*catalog.Log) (needsUpload bool, _ error) {
-		if (state.ObjectStore == "" && storeErr == nil) || s.Backup.IsDisabled() || catalog.IsInternalLog(request.Name) {
+		if (state.ObjectStore == "" && storeErr == nil) || hasEndedBackup || catalog.IsInternalLog(request.Name) {
 			return false, nil
 		}
 		err := storeErr

@@ -61,6 +61,7 @@ function showStatus(status, logSearch) {
   findElement("#summary").textContent =
     `${formatCount(status.logCount)} logs, ${formatCount(status.degradedLogCount)} degraded, ` +
     `${formatCount(status.unavailableLogCount)} unavailable, ${formatCount(status.noSpareLogCount)} without a spare · ` +
+    (status.hasBackup ? "" : "no backup · ") +
     `catalog leader ${status.catalogLeader || "none"} · ` +
     `cluster ${status.clusterId} · updated ${new Date().toLocaleTimeString()}`;
   Object.assign(report, { hidden: false, className: "" });

@@ -9,6 +9,7 @@
  * @property {number} degradedLogCount
  * @property {number} unavailableLogCount
  * @property {number} noSpareLogCount
+ * @property {boolean} hasBackup
  * @property {NodeStatus[]} nodes
  * @property {Problem[]} problems
  * @property {Recovery[]} recoveries
