@@ -28,7 +28,7 @@ func (s *Service) fillArchives(ctx context.Context, target *bucket.Bucket) (firs
 			continue
 		}
 		if err := s.fillArchive(ctx, local, target, id, &manifest); err != nil {
-			firstErr = cmp.Or(firstErr, fmt.Errorf("archive=%s: %w", id, err))
+			firstErr = cmp.Or(firstErr, fmt.Errorf("archive=%s: %w", archive.GetArchiveID(id), err))
 		}
 	}
 	return firstErr
@@ -38,6 +38,8 @@ func (s *Service) fillArchive(ctx context.Context, local *node.Node, target *buc
 	locations, err := s.listArchiveLocations(ctx, target, manifest)
 	if err != nil {
 		return err
+	} else if len(locations) == 0 {
+		return local.Archives().FillEvicted(id, manifest.Evicted.End, nil)
 	}
 	start, err := s.tiering.FindRetainedStart(ctx, locations)
 	if err != nil {
@@ -53,6 +55,7 @@ func (s *Service) fillArchive(ctx context.Context, local *node.Node, target *buc
 }
 
 // listArchiveLocations includes the origin of a restored log. After the log's deletion, only its deletion object names that.
+// It returns none if a trim has removed the records.
 func (s *Service) listArchiveLocations(ctx context.Context, target *bucket.Bucket, manifest *archive.Manifest) ([]objectsource.Location, error) {
 	log := s.member.Catalog().Log(manifest.Log)
 	if log == nil {
@@ -64,12 +67,19 @@ func (s *Service) listArchiveLocations(ctx context.Context, target *bucket.Bucke
 			return nil, err
 		}
 	}
-	histories := manifest.Evicted.Histories
+	histories, firstOffset := manifest.Evicted.Histories, manifest.SharedOffset
+	if len(histories) == 0 {
+		prefix, err := s.tiering.findPrefix(ctx, manifest.Log, log, manifest.Evicted.End)
+		if err != nil || prefix.State.FirstOffset() >= manifest.Evicted.End.Offset {
+			return nil, err
+		}
+		histories, firstOffset = []sequencer.UploadedHistory{prefix.History}, max(firstOffset, prefix.State.FirstOffset())
+	}
 	own := slices.DeleteFunc(slices.Clone(histories), func(history sequencer.UploadedHistory) bool { return isOrigin(log, history) })
-	locations := createLocations(target, manifest.Log, own, manifest.SharedOffset)
+	locations := createLocations(target, manifest.Log, own, firstOffset)
 	if len(own) == len(histories) {
 		return locations, nil
 	}
-	origins, err := listOriginLocations(ctx, restore.NewSources(s.openOriginBucket, []*catalog.Origin{log.Origin}), log, manifest.SharedOffset)
+	origins, err := listOriginLocations(ctx, restore.NewSources(s.openOriginBucket, []*catalog.Origin{log.Origin}), log, firstOffset)
 	return append(locations, origins...), err
 }

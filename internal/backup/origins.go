@@ -96,9 +96,7 @@ func (s *Service) listDependentLogs(local *node.Node) (dependent []*catalog.Log)
 	t := &s.origins
 	t.mutex.Lock()
 	former, state := t.catalog, s.member.Catalog()
-	t.catalog, t.candidates = state, updateLocalLogs(t.candidates, former, state, s.member.NodeID(), func(log *catalog.Log) bool {
-		return log.Origin != nil && log.Origin.IsInPlace
-	})
+	t.catalog, t.candidates = state, updateLocalLogs(t.candidates, former, state, s.member.NodeID(), readsOrigin)
 	candidates := slices.Clone(t.candidates)
 	t.mutex.Unlock()
 	if len(candidates) == 0 {

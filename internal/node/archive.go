@@ -54,6 +54,7 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 			return err
 		}
 	}
+	origin.MayHavePrefix = n.mayHavePrefix(origin.Log)
 	if err := n.archives.Create(origin, n.engine); err != nil {
 		return err
 	}

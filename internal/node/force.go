@@ -30,8 +30,8 @@ type StoredOffsets struct {
 	Missing engine.MissingHistory
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
-	// MayFollowEviction means that the store is that of an unfinished snapshot, which may begin after records that its source has evicted.
-	MayFollowEviction bool
+	// MayHavePrefix means that objects may have retained records before the store. Only they or Trimmed then explain its start.
+	MayHavePrefix bool
 	// IsSoleVoter means that the replica is its own quorum, so no other leader can have replaced its durable entries.
 	IsSoleVoter bool
 	// Stopped is nil unless damage keeps the replica from starting.
@@ -55,9 +55,11 @@ func (o StoredOffsets) CountUsablePrefix(settings catalog.Settings, now time.Tim
 
 func (o StoredOffsets) findUnverifiedStoreStart(settings catalog.Settings, now time.Time) uint64 {
 	start := o.Extent.Start
+	// The store of an unfinished snapshot may begin after records that its source has evicted.
+	hasReplicaState := o.Replica > 0 && (!o.MayHavePrefix || start.Offset <= o.Replica)
 	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
 	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
-	if (o.Replica > 0 && !o.MayFollowEviction) || o.Trimmed >= start.Offset || isBeyondSize || isBeyondAge {
+	if hasReplicaState || o.Trimmed >= start.Offset || (!o.MayHavePrefix && (isBeyondSize || isBeyondAge)) {
 		return 0
 	}
 	return start.Offset
@@ -91,8 +93,8 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	}
 	offsets.Store = offsets.Extent.End.Offset
 	offsets.Missing, err = n.engine.DescribeMissingHistory(log, max(offsets.Store, offsets.Replica))
-	offsets.MayFollowEviction = offsets.Extent.Start.Offset > offsets.Replica && n.config.Objects != nil && n.config.Objects.MayEvict(log)
-	if (offsets.Replica == 0 && offsets.Extent.Start.Offset > 0) || offsets.MayFollowEviction {
+	offsets.MayHavePrefix = n.mayHavePrefix(log)
+	if offsets.Extent.Start.Offset > offsets.Replica {
 		offsets.Trimmed = n.engine.FindTrimmedOffset(log)
 	}
 	return offsets, err

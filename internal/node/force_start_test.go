@@ -29,3 +29,15 @@ func TestRetentionOrAReplicaExplainsTheStartOfAStore(t *testing.T) {
 	offsets.Replica = 9
 	require.Zero(t, offsets.FindUnverifiedStart(catalog.Settings{}, now))
 }
+
+func TestOnlyATrimExplainsTheStartOfAStoreThatObjectsMayPrecede(t *testing.T) {
+	now := time.Now()
+	offsets := StoredOffsets{MayHavePrefix: true, Extent: store.Extent{
+		Start: store.Position{Byte: 1000, Offset: 7, Timestamp: now.Add(-time.Hour).UnixNano()},
+		End:   store.Position{Byte: 1500, Offset: 9},
+	}}
+	settings := catalog.Settings{RetentionBytes: 500, RetentionAge: time.Hour}
+	require.EqualValues(t, 7, offsets.FindUnverifiedStart(settings, now))
+	offsets.Trimmed = 7
+	require.Zero(t, offsets.FindUnverifiedStart(settings, now))
+}

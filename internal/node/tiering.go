@@ -26,7 +26,9 @@ type ObjectSource interface {
 	MayEvict(log ids.LogID) bool
 	// FetchDamagedFrames is a repair.Source. It may succeed only at a later call.
 	FetchDamagedFrames(ctx context.Context, log ids.LogID, from store.Position) (store.Chunk, error)
-	// FindUploadedPrefix finds the objects of any history of log that have its retained records and reach end.
+	// MayHavePrefix reports whether objects of log, which may be deleted, or of its origin can precede a store. It does not block.
+	MayHavePrefix(log ids.LogID) bool
+	// FindUploadedPrefix finds the objects that have the retained records of log and reach end. The result has no history if a trim has passed end.
 	FindUploadedPrefix(ctx context.Context, log ids.LogID, end store.Position) (sequencer.UploadedPrefix, error)
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
@@ -102,9 +104,13 @@ func (n *Node) FindUnverifiedStart(ctx context.Context, log ids.LogID, offsets S
 	return offsets.FindUnverifiedStart(settings, time.Now())
 }
 
-// findUploadedPrefix returns nil, and no error, unless only an eviction can explain where the store of log begins.
+func (n *Node) mayHavePrefix(log ids.LogID) bool {
+	return n.config.Objects != nil && n.config.Objects.MayHavePrefix(log)
+}
+
+// findUploadedPrefix returns nil, and no error, unless only objects can explain where the store of log begins.
 func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) (*sequencer.UploadedPrefix, error) {
-	if offsets.Missing.EndOffset > 0 || offsets.FindUnverifiedStart(settings, time.Now()) == 0 || n.config.Objects == nil || !n.config.Objects.MayEvict(log) {
+	if offsets.Missing.EndOffset > 0 || !offsets.MayHavePrefix || offsets.FindUnverifiedStart(settings, time.Now()) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, prefixSearchTimeout)

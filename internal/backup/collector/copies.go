@@ -4,10 +4,12 @@ package collector
 // deleting what the other has evicted. See journal/tiering.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -35,18 +37,26 @@ func (p *pass) checkNewestCatalog(newest bucket.Object) error {
 }
 
 // applyLeases clears p.boundary if a node that has not learned of it has used the store since. It deletes the expired leases.
+// The last lease of an earlier history never expires, because its silence does not tell a lost cluster from a stopped original.
 func (p *pass) applyLeases(ctx context.Context) error {
 	leases, err := p.bucket.ListLeases(ctx)
 	conflictErr := findConcurrentProcesses(leases)
 	isBlocked := err != nil || conflictErr != nil
+	var silentObjects []string
+	lastObjects := map[uint64]string{}
+	for _, lease := range leases {
+		lastObjects[lease.Position.HistoryID] = lease.Object
+	}
 	for _, lease := range leases {
 		horizon := p.horizon
 		// Another copy may have a longer window.
 		if otherHorizon := p.now.Add(-lease.RestoreWindow); lease.Position.HistoryID != p.current.HistoryID() && otherHorizon.Before(horizon) {
 			horizon = otherHorizon
 		}
-		if lease.StoreTime.Before(horizon) {
-			if err == nil {
+		if historyID := lease.Position.HistoryID; lease.StoreTime.Before(horizon) {
+			if historyID < p.current.HistoryID() && lastObjects[historyID] == lease.Object {
+				silentObjects = append(silentObjects, lease.Object)
+			} else if err == nil {
 				err = p.bucket.Delete(ctx, lease.Object)
 			}
 			continue
@@ -59,6 +69,11 @@ func (p *pass) applyLeases(ctx context.Context) error {
 					"deletions resume one restore window after that has ended", lease.Node)
 			}
 		}
+	}
+	if len(silentObjects) > 0 {
+		isBlocked = true
+		conflictErr = cmp.Or(conflictErr, fmt.Errorf("stopped nodes from before a recovery of the catalog may need them; "+
+			"if none of those will run as a separate cluster, delete %s", strings.Join(silentObjects, " and ")))
 	}
 	if isBlocked {
 		p.boundary = nil

@@ -93,6 +93,9 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 // runSession opens the node and runs it. dataLoss is the error that ended the previous session, or nil.
 func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossError) error {
 	s := &session{Cluster: c, identity: c.member.Identity(), commitSlot: semaphore.NewWeighted(1)}
+	if err := s.directory.CheckNodeFiles(s.identity.DiskID); err != nil {
+		return cmp.Or(s.checkDuplicate(ctx), fmt.Errorf("%w: %w", node.ErrStateLost, err))
+	}
 	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
 	if err != nil {
 		return err
@@ -161,9 +164,6 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 		return fmt.Errorf("%s has the invalid cluster ID %q", datadir.IdentityFileName, s.identity.ClusterID)
 	}
 	config.NodeID, config.Directory = s.identity.NodeID, s.directory.GetNodePath(s.identity.DiskID)
-	if s.directory.IsNodeMissing(s.identity.DiskID) {
-		return fmt.Errorf("%w: %s is missing", node.ErrStateLost, config.Directory)
-	}
 	if recorded := state.Node(config.NodeID); recorded != nil && recorded.DiskID != s.identity.DiskID {
 		return fmt.Errorf("%s has node ID %d, which belongs to node %s; delete the file to make this node join again as an empty one",
 			datadir.IdentityFileName, config.NodeID, recorded.Name)

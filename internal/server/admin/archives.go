@@ -19,22 +19,42 @@ import (
 
 // ListArchives returns the archives in directory, which belongs to the node nodeName, in ID order.
 func ListArchives(directory *archive.Directory, nodeName string) (archives []*weirv1.Archive) {
-	manifests := directory.ListManifests()
-	for _, id := range slices.Sorted(maps.Keys(manifests)) {
-		manifest := manifests[id]
-		converted := &weirv1.Archive{
-			Id: id, Node: nodeName, Log: manifest.LogName, LogId: uint64(manifest.Log), Cause: string(manifest.Cause),
-		}
-		first, next := manifest.ComputeOffsets()
-		first = min(manifest.Gaps.Skip(first), next)
-		converted.FirstOffset, converted.NextOffset = first, next
-		converted.SkippedOffsetCount = next - first - manifest.Gaps.CountRecords(first, next)
-		if manifest.Err != nil {
-			converted.Error = manifest.Err.Error()
-		}
+	partsByID := map[string][]archive.Manifest{}
+	for partID, manifest := range directory.ListManifests() {
+		id := archive.GetArchiveID(partID)
+		partsByID[id] = append(partsByID[id], manifest)
+	}
+	for _, id := range slices.Sorted(maps.Keys(partsByID)) {
+		converted := convertArchive(partsByID[id])
+		converted.Id, converted.Node = id, nodeName
 		archives = append(archives, converted)
 	}
 	return archives
+}
+
+// convertArchive returns the API form of an archive, without its ID and node.
+func convertArchive(parts []archive.Manifest) *weirv1.Archive {
+	converted := &weirv1.Archive{}
+	var recordCount uint64
+	for _, part := range parts {
+		if part.Log != 0 || converted.LogId == 0 {
+			converted.Log, converted.LogId, converted.Cause = part.LogName, uint64(part.Log), string(part.Cause)
+		}
+		if part.Err != nil {
+			converted.Error = part.Err.Error()
+			continue
+		}
+		first, next := part.ComputeOffsets()
+		first = min(part.Gaps.Skip(first), next)
+		if converted.NextOffset == 0 || first < converted.FirstOffset {
+			converted.FirstOffset = first
+		}
+		converted.NextOffset = max(converted.NextOffset, next)
+		recordCount += part.Gaps.CountRecords(first, next)
+	}
+	offsetCount := converted.NextOffset - converted.FirstOffset
+	converted.SkippedOffsetCount = offsetCount - min(recordCount, offsetCount)
+	return converted
 }
 
 // convertRecords returns the API form of archived records, with a message for each header.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -122,7 +123,7 @@ func (d *Directory) Contains(id string) bool {
 	return found
 }
 
-// ListManifests returns the manifests of the archives that have records, by ID. It does not block.
+// ListManifests returns the manifests of the parts of archives that have records, by their IDs; see GetArchiveID. It does not block.
 func (d *Directory) ListManifests() map[string]Manifest {
 	manifests := map[string]Manifest{}
 	for id, value := range d.manifests.Range {
@@ -206,12 +207,21 @@ func (d *Directory) extractRecords(id string, origin Origin, source Source) (Man
 func (d *Directory) Delete(id string) error {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	manifest, err := d.findManifest(id)
+	_, err := d.findManifest(d.selectPart(id, math.MaxUint64))
 	if err != nil {
 		return err
 	}
-	if err := d.fileSystem.RemoveAll(d.getStorePath(id)); err != nil {
-		return err
+	parts := map[string]Origin{}
+	for _, partID := range []string{id, id + evictedSuffix} {
+		if manifest, findErr := d.findManifest(partID); findErr == nil {
+			parts[partID] = manifest.Origin
+			err = errors.Join(err, d.fileSystem.RemoveAll(d.getStorePath(partID)))
+		}
 	}
-	return d.saveManifest(id, Manifest{Origin: manifest.Origin})
+	for partID, origin := range parts {
+		if err == nil {
+			err = d.saveManifest(partID, Manifest{Origin: origin})
+		}
+	}
+	return err
 }

@@ -36,6 +36,8 @@ type Origin struct {
 	Cause   Cause         `json:"cause"`
 	// SharedOffset is the end of the records that the log still has. The archive does not report those.
 	SharedOffset uint64 `json:"shared_offset"`
+	// MayHavePrefix means that objects may have records before the replica's store. It is not saved.
+	MayHavePrefix bool `json:"-"`
 }
 
 // Manifest describes an archive.

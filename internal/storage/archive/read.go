@@ -21,7 +21,7 @@ var ErrUnverified = errors.New("no hash links these records to the log, so they 
 
 // ReadCursors returns Manifest.Cursors of the archive id, which the caller must not change.
 func (d *Directory) ReadCursors(id string) (map[string]uint64, error) {
-	manifest, err := d.findManifest(id)
+	manifest, err := d.findManifest(d.selectPart(id, math.MaxUint64))
 	return manifest.Cursors, cmp.Or(err, manifest.Err)
 }
 
@@ -39,6 +39,7 @@ func (d *Directory) ReadUnverifiedRecords(id string, from uint64) ([]record.Stor
 func (d *Directory) readRecords(id string, from uint64, includesUnverified bool) ([]record.Stored, error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
+	id = d.selectPart(id, from)
 	manifest, err := d.findManifest(id)
 	if err != nil || manifest.Err != nil {
 		return nil, cmp.Or(err, manifest.Err)
@@ -68,12 +69,16 @@ func (d *Directory) readRecords(id string, from uint64, includesUnverified bool)
 // CountMissingOffsets returns the number of offsets that a read of the archive id from offset from skips in a gap.
 // See HasUnreadableTail for the archive's end.
 func (d *Directory) CountMissingOffsets(id string, from uint64) (uint64, error) {
+	id = d.selectPart(id, from)
 	manifest, err := d.findManifest(id)
 	gapEnd := manifest.findOffset(from)
 	if err != nil || gapEnd == math.MaxUint64 {
 		return 0, cmp.Or(err, manifest.Err)
 	}
 	firstOffset, _ := manifest.ComputeOffsets()
+	if unfilledOffset := d.findUnfilledOffset(id, from); unfilledOffset < firstOffset {
+		return gapEnd - unfilledOffset, nil
+	}
 	gapStart := max(from, manifest.SharedOffset)
 	replayed, hasReplayed := manifest.Extents[store.ReplayedGeneration]
 	hasWAL := !hasReplayed || replayed.End.Byte > 0
@@ -120,6 +125,7 @@ func (d *Directory) readTrimmedOffset(id string, manifest *Manifest) (trimmedOff
 func (d *Directory) HasUnreadableTail(id string) (bool, error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
+	id = d.selectPart(id, math.MaxUint64)
 	manifest, err := d.findManifest(id)
 	var endByte uint64
 	for _, extent := range manifest.Extents {

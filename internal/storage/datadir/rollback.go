@@ -1,6 +1,28 @@
 package datadir
 
-import "fmt"
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
+// CheckNodeFiles fails if diskID has lost its subdirectory, or a WAL that the stamp or a clean stop has recorded. An empty WAL would
+// take its place, and vote like a new one. Without either file, CheckRollback finds evidence. It precedes that, which may remove them.
+func (d *Directory) CheckNodeFiles(diskID string) error {
+	if d.IsNodeMissing(diskID) {
+		return fmt.Errorf("%s is missing", d.GetNodePath(diskID))
+	}
+	// CheckRollback reports a failure.
+	if files, err := d.listStampedFiles(diskID); err == nil && len(listMetadataLines(files)) == 0 {
+		name := filepath.Join(nodeDirectoryPrefix+diskID, walDirectoryName, WALMetadataFileName)
+		stamp, _ := d.readFile(stampFileName)
+		stop, isValid := d.loadCleanStop()
+		if strings.Contains(string(stamp), name) || (isValid && stop.diskID == diskID) {
+			return fmt.Errorf("%s is missing", d.JoinPath(name))
+		}
+	}
+	return nil
+}
 
 // RollbackCheck is the result of CheckRollback.
 type RollbackCheck struct {

@@ -10,9 +10,12 @@ package engine
 // manifest. It is no missing range, so nothing fills it, and a snapshot begins after it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -57,10 +60,13 @@ func (e *Engine) GetLocalHistory(id ids.LogID) (LocalHistory, error) {
 }
 
 // DescribeEvictedRecords returns the bounds of the records before the store of the closed log id, and the histories whose objects have
-// them. There is no history if it has evicted nothing, or has lost its checkpoint. It blocks on disk.
+// them. Without a checkpoint there is no history, and the records may have been lost instead. It blocks on disk.
 func (e *Engine) DescribeEvictedRecords(id ids.LogID) (firstOffset uint64, end store.Position, histories []sequencer.UploadedHistory) {
 	state, err := e.loadDurableState(id)
-	if err != nil || state.Extent.Start.Offset <= state.GetFirstOffset() {
+	if starts := e.directory.ListStores(id); len(starts) > 0 && (err != nil || state.Extent.End.Byte == 0) {
+		compareBytes := func(a, b store.Position) int { return cmp.Compare(a.Byte, b.Byte) }
+		return e.FindTrimmedOffset(id), slices.MinFunc(slices.Collect(maps.Values(starts)), compareBytes), nil
+	} else if err != nil || state.Extent.Start.Offset <= state.GetFirstOffset() {
 		return 0, end, nil
 	}
 	end = state.Extent.Start

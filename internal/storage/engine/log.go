@@ -202,7 +202,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 		state.Generation = chooseFirstGeneration(starts)
 	}
 	name := store.Name{Log: log.id, Generation: state.Generation}
-	log.primary, err = e.directory.OpenCheckpoint(name, state.Extent, state.LastBlock, state.FirstFrameHash)
+	log.primary, err = e.directory.OpenCheckpoint(name, state.Extent, state.GetFirstOffset(), state.LastBlock, state.FirstFrameHash)
 	state.LastBlock = nil
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ func (e *Engine) DropUnreadableKeys(
 	e.orphanMutex.Lock()
 	defer e.orphanMutex.Unlock()
 	name := store.Name{Log: id, Generation: state.Generation}
-	primary, err := e.directory.OpenCheckpoint(name, state.Extent, state.LastBlock, state.FirstFrameHash)
+	primary, err := e.directory.OpenCheckpoint(name, state.Extent, state.GetFirstOffset(), state.LastBlock, state.FirstFrameHash)
 	if err != nil {
 		return saved, err
 	}

@@ -8,6 +8,8 @@ import (
 
 const (
 	formatVersion = 1
+	// headerVersion 1 has the same layout, but its offset may be the end of evicted records, so it proves no trim.
+	headerVersion = 2
 	// EntrySize is the size of an encoded Entry, and of the header.
 	EntrySize    = 128
 	checksumSize = 8

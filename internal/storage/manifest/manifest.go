@@ -208,10 +208,10 @@ func (m *Manifest) RemoveFirst(count int) {
 	_ = m.ShrinkFile()
 }
 
-// ReadFirstOffset returns the last argument of WriteFirstOffset, unless the header is missing or invalid.
+// ReadFirstOffset returns the last argument of WriteFirstOffset, unless the header is missing, is invalid or has another version.
 func (m *Manifest) ReadFirstOffset() (offset uint64, isKnown bool) {
 	data, _ := m.file.Read(make([]byte, EntrySize), 0)
-	if !isValidSlot(data, m.computeSeed(0)) {
+	if !isValidSlot(data, m.computeSeed(0)) || binary.LittleEndian.Uint64(data) != headerVersion {
 		return 0, false
 	}
 	return binary.LittleEndian.Uint64(data[8:]), true
@@ -219,7 +219,7 @@ func (m *Manifest) ReadFirstOffset() (offset uint64, isKnown bool) {
 
 // WriteFirstOffset records that retention has removed all offsets below offset.
 func (m *Manifest) WriteFirstOffset(offset uint64) error {
-	fields := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, formatVersion), offset)
+	fields := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, headerVersion), offset)
 	// A write of the whole block also succeeds if that block is unreadable.
 	return m.file.Write(appendSlot(make([]byte, 0, vfs.BlockBytes), fields, m.computeSeed(0))[:vfs.BlockBytes], 0)
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -119,6 +120,17 @@ func TestDamagedOrMisplacedEntryIsInvalid(t *testing.T) {
 	require.EqualValues(t, 5, offset)
 	_, isKnown = New(file, testLog+1).ReadFirstOffset()
 	require.False(t, isKnown)
+}
+
+func TestHeaderOfVersion1ProvesNoTrim(t *testing.T) {
+	file := &memoryFile{}
+	m := New(file, testLog)
+	entries := buildEntries(0, 3)
+	fields := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, 1), 176)
+	require.NoError(t, errors.Join(m.Append(entries), file.Write(appendSlot(nil, fields, m.computeSeed(0)), 0)))
+	_, isKnown := m.ReadFirstOffset()
+	require.False(t, isKnown)
+	require.Equal(t, entries, listEntries(t, Open(file, testLog, entries[0].Start, acceptAll)))
 }
 
 func TestSearchNextToThePreviousResultReadsFewEntries(t *testing.T) {

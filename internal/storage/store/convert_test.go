@@ -66,7 +66,7 @@ func TestConversionSurvivesAPowerLossBeforeEveryOperation(t *testing.T) {
 			extent, err := directory.FindExtent(testName)
 			require.NoError(t, err)
 			require.Equal(t, checkpoint, extent)
-			recovered, err := directory.OpenCheckpoint(testName, checkpoint, lastBlock, 0)
+			recovered, err := directory.OpenCheckpoint(testName, checkpoint, checkpoint.Start.Offset, lastBlock, 0)
 			require.NoError(t, err)
 			m.requireReads(t, recovered, checkpoint)
 			convertAll(t, recovered)

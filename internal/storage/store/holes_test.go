@@ -68,7 +68,7 @@ func createKeyedStore(t *testing.T, format fileFormat, value string) (*model, *S
 // restartStore opens the files of s again, with a checkpoint at its end.
 func restartStore(t *testing.T, s *Store) *Store {
 	directory, _ := openStores(t, Options{FS: s.directory.options.FS}, 0)
-	restarted, err := directory.OpenCheckpoint(s.name, s.Extent(), nil, s.FirstFrameHash())
+	restarted, err := directory.OpenCheckpoint(s.name, s.Extent(), s.Extent().Start.Offset, nil, s.FirstFrameHash())
 	require.NoError(t, err)
 	t.Cleanup(restarted.Close)
 	return restarted

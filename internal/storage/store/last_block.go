@@ -31,13 +31,13 @@ func (s *Store) ReadLastBlock(end Position) ([]byte, error) {
 }
 
 // OpenCheckpoint is Open for a checkpoint that has the result of ReadLastBlock(extent.End), or nil in its place,
-// and that of FirstFrameHash.
-func (d *Directory) OpenCheckpoint(name Name, extent Extent, lastBlock []byte, firstFrameHash uint64) (*Store, error) {
+// and that of FirstFrameHash. firstOffset is the log's, which precedes extent if the store has evicted records.
+func (d *Directory) OpenCheckpoint(name Name, extent Extent, firstOffset uint64, lastBlock []byte, firstFrameHash uint64) (*Store, error) {
 	s, err := d.openStore(name, extent, lastBlock, firstFrameHash)
 	if err != nil {
 		return nil, err
 	}
-	s.firstOffset = extent.Start.Offset
+	s.firstOffset = min(firstOffset, extent.Start.Offset)
 	active := s.getActive()
 	if extent.End.Byte <= active.start.Byte {
 		return s, nil

@@ -22,7 +22,7 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 			FS: fs, Path: testPath, SegmentBytes: 10_000, BlockBytes: 100, BufferBytes: 1 << 20,
 		})
 		require.NoError(t, err)
-		s, err := directory.OpenCheckpoint(testName, c.extent, c.lastBlock, 0)
+		s, err := directory.OpenCheckpoint(testName, c.extent, c.extent.Start.Offset, c.lastBlock, 0)
 		require.NoError(t, err)
 		return s
 	}
@@ -64,7 +64,7 @@ func TestCheckpointWithADamagedLastBlockDoesNotUndoItsRepair(t *testing.T) {
 	require.NoError(t, err)
 	lastBlock[len(lastBlock)-1] ^= 1
 	directory, _ := openStores(t, Options{FS: s.directory.options.FS}, 0)
-	s, err = directory.OpenCheckpoint(s.name, s.Extent(), lastBlock, 0)
+	s, err = directory.OpenCheckpoint(s.name, s.Extent(), s.Extent().Start.Offset, lastBlock, 0)
 	require.NoError(t, err)
 	requireQueriesAroundDamage(t, m, s, 0)
 }

@@ -45,7 +45,7 @@ func TestLookupFindsKeysBeyondFourGiBOfOneSegment(t *testing.T) {
 	directory, err = OpenDirectory(options)
 	require.NoError(t, err)
 	defer directory.Close()
-	s, err := directory.OpenCheckpoint(testName, Extent{End: x.end}, nil, firstFrameHash)
+	s, err := directory.OpenCheckpoint(testName, Extent{End: x.end}, 0, nil, firstFrameHash)
 	require.NoError(t, err)
 	found, err := s.LookupKey(key, Query{Until: math.MaxUint64, MaxRecords: 10, MaxBytes: 1000}, x.end)
 	require.NoError(t, err)

@@ -37,7 +37,7 @@ type seededRun struct {
 
 func (r *seededRun) open(fs *vfs.MemFS) {
 	directory, _ := openStores(r.t, Options{FS: fs, SegmentBytes: 2000, BlockBytes: 200, MaxOpenFiles: 8, BufferBytes: 1 << 20}, 0)
-	s, err := directory.OpenCheckpoint(testName, r.checkpoint, r.lastBlock, r.firstFrameHash)
+	s, err := directory.OpenCheckpoint(testName, r.checkpoint, r.checkpoint.Start.Offset, r.lastBlock, r.firstFrameHash)
 	require.NoError(r.t, err)
 	r.fs, r.s = fs, s
 }

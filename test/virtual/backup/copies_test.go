@@ -17,7 +17,20 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-var catalogPattern = regexp.MustCompile(`backups/\w+/catalogs/\w+`)
+var (
+	catalogPattern = regexp.MustCompile(`backups/\w+/catalogs/\w+`)
+	leasePattern   = regexp.MustCompile(`backups/\w+/leases/\w+`)
+)
+
+// releaseFormerHistory deletes the leases that the status names, as an operator does whose former nodes will not run again, and collects.
+func releaseFormerHistory(t *testing.T, c *virtual.Cluster) {
+	leases := leasePattern.FindAllString(getStatus(t, c).String(), -1)
+	require.NotEmpty(t, leases, "the status names the last lease of each former history")
+	for _, lease := range leases {
+		deleteObjects(c, lease)
+	}
+	collectAfter(c, 0)
+}
 
 func rejectSegmentWrites(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
 	if strings.Contains(request.URL.Path, "/segments/") {
@@ -84,6 +97,8 @@ func TestRunningCopyDeletesNothingWhileItsOriginalRuns(t *testing.T) {
 
 				c.Destroy()
 				collectAfter(copied, 2*config.DefaultRestoreWindow)
+				require.NotEmpty(t, selectObjects(c, oldestKey[0]), "the original may only be stopped")
+				releaseFormerHistory(t, copied)
 				require.Empty(t, selectObjects(c, oldestKey[0]), "the copy has replaced its original")
 			})
 		})

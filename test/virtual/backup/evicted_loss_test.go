@@ -40,7 +40,7 @@ func TestOriginalThatIsStoppedForAWindowKeepsItsEvictedRecords(t *testing.T) {
 		}
 		time.Sleep(maxLoss)
 		appendValues(t, c, "log", 0, 1, 100)
-		expectUnreadableRecords(t, c, "silent-original", "log", expected)
+		require.Equal(t, expected, readRecords(t, c, "log")[:len(expected)])
 	})
 }
 

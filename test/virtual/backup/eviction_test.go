@@ -359,6 +359,7 @@ func TestForcedRecoveryKeepsEvictedRecords(t *testing.T) {
 		verifyBackup(t, c)
 
 		collectAfter(c, 2*config.DefaultRestoreWindow)
+		releaseFormerHistory(t, c)
 		require.NotSubset(t, listSegmentObjects(t, c, "log"), formerKeys[:1], "the present history has its own copy")
 		requireQueries(t, c, "log", continued)
 		c.VerifyReplicas()

@@ -95,6 +95,7 @@ func TestBackupFollowsARollbackToAnEarlierGeneration(t *testing.T) {
 		require.Equal(t, replaced, readValues(t, c, "replaced"))
 
 		collectAfter(c, 2*config.DefaultRestoreWindow)
+		releaseFormerHistory(t, c)
 		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "collected"})
 		require.Equal(t, readValues(t, c, "log"), readValues(t, c, "collected"))
 

@@ -67,22 +67,6 @@ func (s *scenario) skipUploaded(log ids.LogID, offset uint64) uint64 {
 	return offset
 }
 
-// findEvictedBeforeArchives returns whether an archive of log begins after an offset that a segment object still has. A
-// replica that has lost its WAL does not know what it has evicted, and its export reports those offsets as missing.
-func (s *scenario) findEvictedBeforeArchives(log *logState) func(offset uint64) bool {
-	var evicted []segmentObject
-	for _, archive := range s.archives {
-		if !s.hasEvictions || !s.hasDamagedDisk || archive.Log != log.name {
-			continue
-		}
-		for _, object := range s.listSegmentObjects(ids.LogID(archive.LogId)) {
-			object.endOffset = min(object.endOffset, archive.FirstOffset)
-			evicted = append(evicted, object)
-		}
-	}
-	return func(offset uint64) bool { return containsOffset(evicted, offset) }
-}
-
 func containsOffset(objects []segmentObject, offset uint64) bool {
 	return slices.ContainsFunc(objects, func(object segmentObject) bool { return object.startOffset <= offset && offset < object.endOffset })
 }

@@ -156,11 +156,10 @@ func (s *scenario) describeRecovery(log *logState, former history.Contents, peri
 		recovery.KeptIDs = former.IDs[min(former.CountRecordsBelow(period.trimmedOffset), endIndex):endIndex]
 	}
 	trimmedOffset := max(period.trimmedOffset, change.trimmedOffset)
-	isEvicted := s.findEvictedBeforeArchives(log)
 	for id, operation := range log.appends {
 		isErased := (operation.Offset >= change.erasedOffset || change.erasedHistory.contains(operation.Offset)) &&
 			operation.StartTime < change.erasureTime
-		if isErased || operation.Offset < trimmedOffset || isEvicted(operation.Offset) {
+		if isErased || operation.Offset < trimmedOffset {
 			recovery.IsArchived[id] = true
 		}
 	}
