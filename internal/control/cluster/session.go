@@ -93,9 +93,7 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 // runSession opens the node and runs it. dataLoss is the error that ended the previous session, or nil.
 func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossError) error {
 	s := &session{Cluster: c, identity: c.member.Identity(), commitSlot: semaphore.NewWeighted(1)}
-	if err := s.directory.CheckNodeFiles(s.identity.DiskID); err != nil {
-		return cmp.Or(s.checkDuplicate(ctx), fmt.Errorf("%w: %w", node.ErrStateLost, err))
-	}
+	lossErr := s.directory.CheckNodeFiles(s.identity.DiskID)
 	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
 	if err != nil {
 		return err
@@ -115,6 +113,9 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 		if err := s.checkSoleVoters(ctx); err != nil {
 			return err
 		}
+	}
+	if lossErr != nil {
+		return fmt.Errorf("%w: %w", node.ErrStateLost, lossErr)
 	}
 	if err := s.openNode(rollback); err != nil {
 		return err

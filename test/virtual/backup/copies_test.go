@@ -119,6 +119,7 @@ func TestRollbackKeepsTheObjectsThatItHasYetToCopy(t *testing.T) {
 		c.ObjectStore.SetFault(rejectSegmentWrites)
 		rollBack(t, c, oldest, "log")
 		collectAfter(c, 2*config.DefaultRestoreWindow)
+		releaseFormerHistory(t, c)
 		collectAfter(c, 0) // The restart empties the caches.
 		c.ObjectStore.SetFault(storetest.Forward)
 		c.Client = c.NewClient("later")
