@@ -46,6 +46,7 @@ func (n *Node) convertSettings(spec *ReplicaSpec) replica.Settings {
 		SegmentBytes:   n.config.SegmentBytes,
 		IsFromVersion3: settings.IsFromVersion3,
 		MinOffset:      settings.MinOffset,
+		LostPrefixEnd:  settings.LostPrefixEnd,
 		IsClosing:      settings.IsClosing,
 		IsBackedUp:     settings.HasObjectStore && !n.config.IgnoresBackup,
 	}

@@ -13,6 +13,8 @@ type ReplicaSettings struct {
 	IsFromVersion3 bool
 	// MinOffset is Log.MinOffset.
 	MinOffset uint64
+	// LostPrefixEnd is that of the last Recovery, or 0.
+	LostPrefixEnd uint64
 	// HasObjectStore means that the catalog records an object store.
 	HasObjectStore bool
 	// IsClosing is Log.Closing.
@@ -23,7 +25,7 @@ type ReplicaSettings struct {
 // knows newest. They are those of newest, because a trim may be what frees the disk space to save it.
 func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 	// A recovery that only newest has may have dropped the replica, which must not take the offsets of the survivor.
-	minOffset := s.Log(id).MinOffset()
+	minOffset, recoveries := s.Log(id).MinOffset(), s.Log(id).Recoveries
 	if newest.Log(id) != nil && newest.HistoryID() == s.HistoryID() && newest.Version > s.Version {
 		s = newest
 	}
@@ -32,6 +34,9 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
 		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset, HasObjectStore: s.ObjectStore != "",
 		IsClosing: log.Closing,
+	}
+	if len(recoveries) > 0 {
+		settings.LostPrefixEnd = recoveries[len(recoveries)-1].LostPrefixEnd
 	}
 	if log.SettingsHistoryID == s.HistoryID() {
 		settings.Revision.Version, settings.Revision.InheritedLimits = log.SettingsVersion, log.InheritedLimits

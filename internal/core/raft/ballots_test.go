@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/knownbug"
 )
 
@@ -340,4 +341,14 @@ func TestOneSuspectVoterPreventsNoElection(t *testing.T) {
 	c.drop(func(m *Message) bool { return m.Type == MessagePreVote && m.From != toID(1) })
 	c.advance(3 * time.Second)
 	require.True(t, c.replicas[1].HasCommittedInTerm())
+}
+
+func TestCandidateWaitsForNoFormerIDOfItsOwnNode(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	require.NoError(t, c.replicas[1].changeVotersAtOnce(toIDs(1, 2, 3), []ids.ReplicaID{ids.NewReplicaID(3, 0)}))
+	c.settle()
+	c.connect(1, 3)
+	c.replicas[1].propose(1)
+	c.replicas[2].restart()
+	require.Equal(t, 3, c.runElection(2, 3))
 }

@@ -39,7 +39,8 @@ type electionState struct {
 }
 
 func (r *Raft) isAvailable(id ids.ReplicaID) bool {
-	return id == r.id || !r.host.IsSuspected(id.Node())
+	// A node hosts one replica of a log, so another member on this one is a former ID, which never answers.
+	return id == r.id || (id.Node() != r.id.Node() && !r.host.IsSuspected(id.Node()))
 }
 
 func (r *Raft) isResponsive(id ids.ReplicaID) bool {

@@ -469,6 +469,30 @@ func TestFullDisksRefuseExplicitlyAndResume(t *testing.T) {
 	require.Equal(t, CodeOK, c.appendAndWait(data).Code)
 }
 
+func TestSettingsCommitBehindAnAppendThatBothFullFollowersRefuse(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	data := encodeAppend(sequencer.Header{}, []byte("record"))
+	require.Equal(t, CodeOK, c.appendAndWait(data).Code)
+	// The disks fill while the next append is on its way.
+	c.dropMessage = func(m *raft.Message) bool {
+		c.getNode(2).isDiskFull = c.getNode(2).isDiskFull || len(m.Entries) > 0
+		c.getNode(3).isDiskFull = c.getNode(2).isDiskFull
+		return false
+	}
+	leader := c.findLeader(firstLog).replica
+	c.submit(firstLog, data, c.now+time.Second, func(AppendResult) {})
+	c.runFor(time.Second)
+	require.Less(t, leader.core.CommitIndex(), leader.core.LastIndex())
+	for _, node := range c.nodes {
+		r := c.getMember(node.id, firstLog).replica
+		settings := r.settings
+		settings.Retention.MaxBytes, settings.Revision.Version = 1, settings.Revision.Version+1
+		r.SetSettings(settings)
+	}
+	c.runFor(10 * time.Second)
+	require.True(t, c.findLeader(firstLog).replica.HasCommittedSettings())
+}
+
 func TestLargestAppendFitsTheSmallestBacklog(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	for range 10 {

@@ -4,21 +4,37 @@ import (
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// maybeUnblockControlEntries ends the term if a trim or a change of voters waits behind appends that a needed follower refuses,
-// because its disk filled while they were on their way. Nothing else would free that disk or replace the follower. It
-// accepts them from its reserve once they precede a new leader's first entry.
+// maybeUnblockControlEntries ends the term if a trim or a change of voters waits behind appends that followers refuse, because their
+// disks filled while those were on their way, and the others are no quorum. Nothing else would free those disks or replace the
+// followers. They accept the appends from their reserves once those precede a new leader's first entry.
 func (r *Replica) maybeUnblockControlEntries() {
-	last := r.core.LastIndex()
-	if last == r.core.CommitIndex() || r.core.Entry(last).Kind == raft.EntryClient || !r.core.HasCommittedInTerm() {
+	commit, last := r.core.CommitIndex(), r.core.LastIndex()
+	if last == commit || r.getClientSize(commit, last).Entries == int64(last-commit) || !r.core.HasCommittedInTerm() {
 		return
 	}
-	isBlocking := func(follower raft.FollowerStatus) bool {
-		return follower.Required && follower.Reachable && follower.State == raft.FollowerReplicating && !hasCredit(&follower) &&
-			r.host.GetHealth(follower.ID.Node()).IsDiskFull && r.getClientSize(follower.Match, last).Entries > 0
+	followers := r.getFollowers()
+	isReplicating := func(follower *raft.FollowerStatus) bool {
+		return follower.Reachable && follower.State == raft.FollowerReplicating
 	}
-	if slices.ContainsFunc(r.getFollowers(), isBlocking) {
+	isBlocked := func(follower raft.FollowerStatus) bool {
+		return isReplicating(&follower) && !hasCredit(&follower) && r.host.GetHealth(follower.ID.Node()).IsDiskFull &&
+			r.getClientSize(follower.Match, last).Entries > 0
+	}
+	configuration, _ := r.core.Configuration()
+	if !slices.ContainsFunc(followers, func(follower raft.FollowerStatus) bool {
+		return isBlocked(follower) && configuration.IsVoter(follower.ID)
+	}) {
+		return
+	}
+	canAcknowledge := func(id ids.ReplicaID) bool {
+		return id == r.id || slices.ContainsFunc(followers, func(follower raft.FollowerStatus) bool {
+			return follower.ID == id && isReplicating(&follower) && !isBlocked(follower)
+		})
+	}
+	if !configuration.HasQuorum(canAcknowledge) {
 		r.core.StepDown()
 		r.needsCoreFlush = true
 	}

@@ -74,7 +74,7 @@ func (r *Replica) updateRecovery() {
 		return
 	}
 	configuration, _ := r.core.Configuration()
-	sources := slices.DeleteFunc(configuration.Members(), func(id ids.ReplicaID) bool { return id == r.id })
+	sources := slices.DeleteFunc(configuration.Members(), func(id ids.ReplicaID) bool { return id.Node() == r.id.Node() })
 	if leader != 0 && !slices.Contains(sources, leader) {
 		sources = append(sources, leader)
 	}

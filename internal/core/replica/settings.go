@@ -25,6 +25,8 @@ type Settings struct {
 	SegmentAge   time.Duration
 	// MinOffset is the lowest offset that new records may get.
 	MinOffset uint64
+	// LostPrefixEnd is 0, or the offset before which the last forced recovery has lost the records.
+	LostPrefixEnd uint64
 	// IsBackedUp is sequencer.Policy.WaitsForUploads.
 	IsBackedUp bool
 	// IsClosing means that the catalog has begun the log's deletion.
@@ -95,6 +97,11 @@ func (r *Replica) proposeSettings(now time.Duration) (canPropose bool) {
 	var data []byte
 	switch {
 	case r.needsHistory():
+		// The repeat of a lost record must be stored again, and not be acknowledged as a duplicate.
+		if r.settings.LostPrefixEnd > r.state.KeyFloor() &&
+			!r.proposeControl(now, sequencer.EncodeControl(sequencer.CommandExpireKeys, r.settings.LostPrefixEnd)) {
+			return false
+		}
 		data = sequencer.EncodeBeginHistory(r.createHistoryNonce(now), r.settings.MinOffset, proposed)
 	case current.Merge(proposed) != current:
 		data = sequencer.EncodeSettings(proposed)

@@ -73,9 +73,21 @@ type Placement struct {
 
 func (p Placement) listNodes() (nodes []ids.NodeID) {
 	for _, id := range p.Replicas {
-		nodes = append(nodes, id.Node())
+		if id == p.findReplica(id.Node()) {
+			nodes = append(nodes, id.Node())
+		}
 	}
 	return nodes
+}
+
+// findReplica returns the newest of the replicas on node, which is the one that it hosts. A former ID stays a member after a renewal.
+func (p Placement) findReplica(node ids.NodeID) (newest ids.ReplicaID) {
+	for _, id := range p.Replicas {
+		if id.Node() == node && id.Generation() >= newest.Generation() {
+			newest = id
+		}
+	}
+	return newest
 }
 
 // Config configures a Fetcher.
@@ -188,8 +200,7 @@ func (s *sourceIterator) claimNext(ctx context.Context) *attempt {
 	if next.claim != nil {
 		node := next.claim.Node
 		s.nodes = slices.DeleteFunc(s.nodes, func(other ids.NodeID) bool { return other == node })
-		index := slices.IndexFunc(s.placement.Replicas, func(id ids.ReplicaID) bool { return id.Node() == node })
-		next.Source = &peerSource{fetcher: s.fetcher, replica: s.placement.Replicas[index], isMove: s.placement.isMove}
+		next.Source = &peerSource{fetcher: s.fetcher, replica: s.placement.findReplica(node), isMove: s.placement.isMove}
 	} else if len(s.others) > 0 {
 		next.Source, s.others = s.others[0], s.others[1:]
 	} else {

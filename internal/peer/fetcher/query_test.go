@@ -182,3 +182,19 @@ func FuzzDecodeQueryAndAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestSourceIsAddressedByItsNewestReplicaID(t *testing.T) {
+	listFormerID := func(_ ids.NodeID, config *Config) {
+		config.FindPlacements = func(...ids.LogID) map[ids.LogID]Placement {
+			return map[ids.LogID]Placement{testLog: {Replicas: []ids.ReplicaID{ids.NewReplicaID(2, 0), ids.NewReplicaID(2, 1)}, VoterCount: 3}}
+		}
+	}
+	runCluster(t, 2, listFormerID, func(t *testing.T, c *testCluster) {
+		h := newHistory(testLog, 1, 20, 100)
+		for _, n := range c.nodes {
+			n.applyEntries(h, len(h.entries))
+		}
+		_, err := c.nodes[0].RunQuery(t.Context(), testLog, newRead(0))
+		require.NoError(t, err)
+	})
+}

@@ -62,7 +62,9 @@ func (s *Service) recoverFromReplica(
 	}
 	response := &weirv1.RecoverLogResponse{
 		Node: state.NodeName(plan.Survivor.Node()), NextOffset: plan.Offset, UnreachableNodes: plan.unreachableNames,
-		UnverifiedRecords: plan.countUnverifiedRecords(state), LosesIdempotencyKeys: plan.lacksKeys,
+		UnverifiedRecords: plan.countUnverifiedRecords(state),
+		// The keys of a lost prefix end together with all earlier ones.
+		LosesIdempotencyKeys: plan.lacksKeys || (plan.LostPrefixEnd > 0 && plan.Offset > 0),
 	}
 	if !request.Confirm {
 		if plan.damagedOffset != nil && *plan.damagedOffset < plan.Offset {

@@ -19,7 +19,7 @@ const evictedSuffix = "-evicted"
 
 // EvictedRecords describes the records before the store of a replica.
 type EvictedRecords struct {
-	End       store.Position              `json:"end"`
+	End store.Position `json:"end"`
 	// Histories is empty if the replica had lost its checkpoint.
 	Histories []sequencer.UploadedHistory `json:"histories"`
 }

@@ -112,6 +112,22 @@ func TestRecoveryRefusesASurvivorThatLacksHistoryUnlessChosen(t *testing.T) {
 	})
 }
 
+func TestRepeatOfARecordThatARecoveryHasLostBeforeATailIsStored(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas, _ := f.createTail(false)
+		survivor := replicas[0]
+		f.isolateWithCatalog(survivor)
+		_, err := survivor.Admin.RecoverLog(f.newContext(time.Minute), &weirv1.RecoverLogRequest{Log: tailLog, FromNode: survivor.Name, Confirm: true})
+		require.NoError(t, err)
+		survivor.Disk.Files().SetHook(nil)
+		f.appendValues(survivor, tailLog, "first", "last")
+		values, err := f.readValues(survivor, tailLog)
+		require.NoError(t, err)
+		require.Equal(t, []string{"last", "first"}, values)
+	})
+}
+
 func TestRecoveryFromAnEmptyTailKeepsTheOlderRecords(t *testing.T) {
 	t.Parallel()
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
