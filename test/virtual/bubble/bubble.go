@@ -2,6 +2,8 @@
 package bubble
 
 import (
+	"fmt"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 )
@@ -9,7 +11,11 @@ import (
 // Run is synctest.Test, but panics with every goroutine's stack if the virtual clock stops.
 func Run(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	watchdog := startClockWatchdog(t.Name())
+	watchdog := startClockWatchdog(stoppedClockTimeout, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("%s: virtual time has stopped for %v: a goroutine spins, or waits for a sync.Mutex "+
+			"whose holder waits for time; see package iolock", t.Name(), stoppedClockTimeout))
+	})
 	defer watchdog.stop()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(watchdog.startTicking())
