@@ -2,6 +2,7 @@ package publishers
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,6 +207,7 @@ func TestFastPublisherKeepsOneConnectionToEachNode(t *testing.T) {
 		addIdleClients(t, c)
 		var meter trafficMeter
 		publisher := c.NewClient(publisherHost, meter.newDialer(c))
+		var openCounts []int
 		for index := range 1000 {
 			log := logs[index%len(logs)]
 			_, err := publisher.AppendBatch(t.Context(), log, newKeyedBatch(fmt.Sprint(index)))
@@ -213,8 +215,13 @@ func TestFastPublisherKeepsOneConnectionToEachNode(t *testing.T) {
 			_, err = publisher.Read(t.Context(), log, client.Position{}, 1)
 			require.NoError(t, err)
 			time.Sleep(20 * time.Millisecond)
+			openCounts = append(openCounts, int(meter.openCount.Load()))
 		}
-		require.EqualValues(t, len(c.Nodes), meter.openCount.Load())
+		// The client renews its standby at random times. That adds a connection during the handshake, and then removes one
+		// until the next read from that node.
+		for window := range slices.Chunk(openCounts, 10) {
+			require.Contains(t, window, len(c.Nodes), "openCounts=%v", openCounts)
+		}
 	})
 }
 
