@@ -42,9 +42,15 @@ run_steps() {
   done
 }
 
-# report_steps fails unless every selected step has run and passed.
+# start_steps THREAD_COUNT NAME... is run_steps in the background. Each line of the output begins with the first NAME.
+start_steps() {
+  GOMAXPROCS=$1 JOBS=$1 run_steps "${@:2}" 2>&1 | sed --unbuffered "s/^/[$2] /" &
+}
+
+# report_steps waits for the background steps, and fails unless every selected step has run and passed.
 report_steps() {
   local name failed_steps=()
+  wait
   for name in "${selected_steps[@]}"; do
     [[ -e $output_directory/$name.passed ]] || failed_steps+=("$name")
   done
