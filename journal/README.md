@@ -210,6 +210,16 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
 - [connect-4: a starting librdkafka consumer waits 5 minutes before it joins (partly open)](bug-connect-4-librdkafka-join.md)
+- [connectors-1: a group skips records during an undelete](bug-connectors-1-absent-partition.md)
+- [connectors-10: a Fetch across a gap takes 1 MiB for each partition](bug-connectors-10-fetch-buffers.md)
+- [connectors-11: an idempotent producer stops on a recreated topic](bug-connectors-11-continued-sequence.md)
+- [connectors-2: a recreated topic uses the offsets of partition 0 again](bug-connectors-2-partition-offsets.md)
+- [connectors-3: a cluster's restore hides a topic](bug-connectors-3-hidden-topic.md)
+- [connectors-4: consumers skip the records after a recovery that lost none](bug-connectors-4-truncation-below-start.md)
+- [connectors-6: librdkafka stalls on a recreated topic](bug-connectors-6-falling-epoch.md)
+- [connectors-7: a KafkaJS group skips a recreated topic's records, as with Kafka](bug-connectors-7-deleted-group-offsets.md)
+- [connectors-8: a restored log refuses all commits of Sarama and kafka-python](bug-connectors-8-commit-without-epoch.md)
+- [connectors-9, incidents-9: Kafka consumers retry a lost object without an error](bug-connectors-9-silent-retries.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [copies-1: a restart after a move archived replicas of logs that were once recovered](bug-copies-1-restart-after-a-move.md)
 - [copies-2: a crash during a deletion archived the stores of moved replicas](bug-copies-2-interrupted-deletion.md)
@@ -382,6 +392,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [remnant-1: a recovery served a foreign start of several blocks](bug-remnant-1-foreign-start.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [retries-1: a leader that had just started stored a delayed keyed append again](bug-retries-1-send-time-before-start.md)
+- [review-2, connectors-5: a restore or `undelete --as` uses the offsets of a name again](bug-review-2-restored-offsets.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)
@@ -395,6 +406,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [runbooks-2: a later partition of a protected topic is not protected](bug-runbooks-2-unprotected-partition.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
+- [sarama-recreation, confirm-13: an empty recreated log has two first offsets](bug-sarama-recreation-first-offset.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
 - [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)

@@ -107,4 +107,4 @@ two records, and the skipped one has an offset that the consumer had already pas
 - A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.
 - Nothing records a deletion by v0.3.0.
 - Kafka's tools compute lag by subtraction, and show about 10^14 for a group with unread records before a recovery.
-- Sarama asks for its group's offset and then for the earliest. It still resets if a recreated topic gets its first record between the two.
+- Sarama asks for its group's offset and then for the earliest. It reset if a recreated topic got its first record between the two, which is [fixed](bug-sarama-recreation-first-offset.md).

@@ -45,6 +45,18 @@ func FindSharedOffset(points []RecoveryPoint, generation uint32) uint64 {
 	return sharedOffset
 }
 
+// FindOffsetGeneration returns generation, or a later one in whose range of offsets a record ends at offset.
+func FindOffsetGeneration(points []RecoveryPoint, offset uint64, generation uint32) uint32 {
+	isLater := generation == 0
+	for _, point := range points {
+		if isLater && 0 < point.ResumeOffset && point.ResumeOffset <= offset {
+			generation = point.Generation
+		}
+		isLater = isLater || point.Generation == generation
+	}
+	return generation
+}
+
 // FindLossOffset returns the start of the records that the recoveries in points may have lost, if offset follows one of
 // them. The caller must know that the log has no record that ends at offset.
 func FindLossOffset(points []RecoveryPoint, offset uint64) (lossOffset uint64, isLost bool) {

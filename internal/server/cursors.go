@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,8 +22,17 @@ func (s *logService) SetCursor(
 		if err := s.checkOffsetLog(log, &request.Offset); err != nil {
 			return nil, err
 		}
+		offset := request.Offset
+		if s.isCreationOffset(log, offset) {
+			// A log without records takes only 0, which stays its start if a record arrives meanwhile.
+			position, err := localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})
+			if err != nil {
+				return nil, err
+			}
+			offset = min(offset, position.EndOffset)
+		}
 		nextToken, err := s.updateCursor(ctx, localNode, request.Log, node.CursorUpdate{
-			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
+			Log: log, Name: request.Name, Offset: &offset, FencingToken: request.FencingToken,
 			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,
 		})
 		return &weirv1.SetCursorResponse{FencingToken: nextToken}, err

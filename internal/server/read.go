@@ -69,11 +69,22 @@ func (s *logService) checkOffsetLog(id ids.LogID, offset *uint64) error {
 	return nil
 }
 
+// isCreationOffset reports whether offset is above 0, and is where the log id begins. The log's end is 0 until it has a record,
+// so both name its start.
+func (s *logService) isCreationOffset(id ids.LogID, offset uint64) bool {
+	log := s.cluster.Catalog().Log(id)
+	return log != nil && offset > 0 && offset == log.FirstOffset
+}
+
 // readRecords reads from the local replica, and refuses an offset beyond the end of the log.
-func readRecords(ctx context.Context, localNode Node, request node.ReadRequest) (node.ReadResult, error) {
+func (s *logService) readRecords(ctx context.Context, localNode Node, request node.ReadRequest) (node.ReadResult, error) {
 	result, err := localNode.Read(ctx, request)
 	if err != nil || request.From == nil || *request.From <= result.EndOffset {
 		return result, err
+	}
+	if s.isCreationOffset(request.Log, *request.From) {
+		result.NextOffset = result.EndOffset
+		return result, nil
 	}
 	refusal := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
 		"offset=%d is beyond the end of the log: next_offset=%d", *request.From, result.EndOffset)
@@ -118,7 +129,7 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 		if err != nil {
 			return nil, err
 		}
-		result, err := readRecords(ctx, localNode, readRequest)
+		result, err := s.readRecords(ctx, localNode, readRequest)
 		return &weirv1.ReadResponse{
 			Records: convertRecords(result.Records), RecoveryGeneration: result.RecoveryGeneration,
 			NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
@@ -288,7 +299,7 @@ func (s *logService) readForTail(
 			return node.ReadResult{}, status.FromContextError(ctx.Err()).Err()
 		}
 	}
-	return readRecords(ctx, localNode, request)
+	return s.readRecords(ctx, localNode, request)
 }
 
 // tailSender sends the responses of a stream. A stuck reader holds one, or two after startResponse.

@@ -93,7 +93,7 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 			log.SettingsVersion = s.Version
 		}
 		if former == nil && log.Origin == nil {
-			log.FirstOffset = max(log.FirstOffset, s.usedOffsets.findFirstOffset(log.Name))
+			s.succeedPredecessors(&log)
 		}
 		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)

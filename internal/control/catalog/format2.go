@@ -151,6 +151,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		Closing:                l.Closing,
 		ShrinkTerm:             l.ShrinkTerm,
 		PartitionCount:         int64(l.PartitionCount),
+		HistoryShift:           uint32(l.HistoryShift),
 		Recoveries:             convertAll(l.Recoveries, Recovery.toMessage),
 		RetentionBytes:         l.Settings.RetentionBytes,
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
@@ -192,7 +193,8 @@ func parseLog(message *catalogv1.Log) Log {
 		Deleting:       message.Deleting,
 		Closing:        message.Closing,
 		ShrinkTerm:     message.ShrinkTerm,
-		PartitionCount: int32(message.PartitionCount),
+		PartitionCount: int16(message.PartitionCount),
+		HistoryShift:   uint16(message.HistoryShift),
 		Recoveries:     convertAll(message.Recoveries, parseRecovery),
 		Origin:         parseOrigin(message.Origin),
 		Settings: Settings{
@@ -225,6 +227,7 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 		SettingsChecksum:      r.SettingsChecksum,
 		ResumeOffset:          r.ResumeOffset,
 		LostPrefixEnd:         r.LostPrefixEnd,
+		HistoryShift:          uint32(r.HistoryShift),
 	}
 }
 
@@ -240,6 +243,7 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 		SettingsChecksum:      message.SettingsChecksum,
 		ResumeOffset:          message.ResumeOffset,
 		LostPrefixEnd:         message.LostPrefixEnd,
+		HistoryShift:          uint16(message.HistoryShift),
 	}
 }
 

@@ -32,7 +32,7 @@ func TestRebaseRefusesOnlyAConflict(t *testing.T) {
 	update := func(id ids.LogID) Delta { return changeLog(id, func(log *Log) { log.Settings.RetentionBytes++ }) }
 	create := func(name string, partitionCount int, nodes ...ids.NodeID) Delta {
 		log := NewLog(base.NextLogID, name, nodes)
-		log.PartitionCount = int32(partitionCount)
+		log.PartitionCount = int16(partitionCount)
 		return Delta{PutLogs: []Log{log}}
 	}
 	setState := func(id ids.NodeID, state NodeState) Delta {

@@ -41,6 +41,8 @@ type Recovery struct {
 	Nonce uint64
 	// SettingsChecksum is computeSettingsChecksum for the version Offset. It is 0 for a user log, and without a Nonce.
 	SettingsChecksum uint32
+	// HistoryShift, if it is higher, replaces Log.HistoryShift from this history on.
+	HistoryShift uint16
 }
 
 // nonceRandomBits is the number of random bits of a Nonce, below its time in Unix milliseconds.

@@ -72,13 +72,13 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	// The source may have skipped offsets after its last upload.
 	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)
 	if source.IsDeleted {
-		resumeOffset = s.usedOffsets.findFirstOffset(source.Log.Name)
+		resumeOffset = s.findUnusedOffset(source.Log)
 		if source.IsWhole && resumeOffset == source.NextOffset+1 {
 			resumeOffset = source.NextOffset // No other log has had the name.
 		}
 	}
 	if !source.IsDeleted || log.Name != source.Log.Name {
-		resumeOffset = max(resumeOffset, s.usedOffsets.findFirstOffset(log.Name))
+		resumeOffset = max(resumeOffset, s.findUnusedOffset(&log))
 	}
 	if source.Origin == nil {
 		log.FirstOffset = resumeOffset
@@ -97,33 +97,53 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	})
 	for index := range log.Recoveries {
 		log.Recoveries[index].Dropped = nil
+		if s.ClusterVersion() < ids.ClusterVersion5 {
+			log.Recoveries[index].HistoryShift = 0
+		}
+	}
+	if s.ClusterVersion() >= ids.ClusterVersion5 {
+		log.HistoryShift = source.Log.HistoryShift
+		log.Recoveries[len(log.Recoveries)-1].HistoryShift = s.chooseHistoryShift(&log)
 	}
 	return log
 }
 
-// CheckRestoredPartition refuses a result of RestoreLog that would add a partition to another topic than that of source. Its
-// consumers would get the restored records, and its keys would move.
-func (s *State) CheckRestoredPartition(log, source *Log) error {
+// CheckRestoredPartition refuses a result of RestoreLog that would hide a topic, be hidden by one, or share one with the logs of another
+// topic than that of source. The consumers of that topic would get the restored records, and its keys would move. isPlanned reports
+// the names that the same restore takes.
+func (s *State) CheckRestoredPartition(log, source *Log, isPlanned func(name string) bool) error {
+	const remedy = "delete that topic, or give the partitions another name with --as"
 	topic, index := log.Partition()
+	if existing := s.FindPartition(topic, index); existing != nil && !isPlanned(existing.Name) {
+		return fmt.Errorf("topic %q %w, with log %q in place of %q; %s", topic, ErrAlreadyExists, existing.Name, log.Name, remedy)
+	}
+	isForeign := func(other *Log) bool { return other != nil && other.Origin == nil && !isPlanned(other.Name) }
+	// The logs of an addition are younger than those before them.
+	next := s.FindPartition(topic, max(int(log.PartitionCount), 1))
+	if isForeign(next) || (next != nil && !isPlanned(next.Name) && next.Origin.LogID < source.ID) {
+		return fmt.Errorf("%w: topic %q would adopt the existing log %q; delete that log first", ErrPrecondition, topic, next.Name)
+	}
 	first := s.FindPartition(topic, 0)
-	if first == nil || first.Origin != nil || index < s.CountPartitions(topic) {
+	if !isForeign(first) || index < s.CountPartitions(topic) {
 		return nil
 	}
 	if log.Name == source.Name && first.ID < source.ID && s.IsLogDeleted(source.ID) {
 		return nil // source was added to this topic.
 	}
-	return fmt.Errorf("%w: log %q would add a partition to another topic %q; delete that topic, or give the partitions another name with --as",
-		ErrPrecondition, log.Name, topic)
+	return fmt.Errorf("%w: log %q would add a partition to another topic %q; %s", ErrPrecondition, log.Name, topic, remedy)
 }
 
 // FindRestoredOffset returns the end of the records with which the log was last restored, or 0.
-func (l *Log) FindRestoredOffset() uint64 {
+func (l *Log) FindRestoredOffset() uint64 { return l.findRestore().Offset }
+
+// findRestore returns the recovery that records the log's last restore, or the zero value.
+func (l *Log) findRestore() Recovery {
 	for _, recovery := range slices.Backward(l.Recoveries) {
 		if recovery.Survivor == 0 {
-			return recovery.Offset
+			return recovery
 		}
 	}
-	return 0
+	return Recovery{}
 }
 
 // ComputeUnusedOffset returns a Delta.MinFirstOffset for a cluster that succeeds that of s, which may have created logs of

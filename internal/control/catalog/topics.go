@@ -56,7 +56,7 @@ func (s *State) AssignPartitions(logs []Log, partitionCount int) error {
 	}
 	for logIndex := range logs {
 		log := &logs[logIndex]
-		log.PartitionCount = int32(partitionCount)
+		log.PartitionCount = int16(partitionCount)
 		topic, index := log.Partition()
 		if partitionCount > 0 && (index >= partitionCount || log.Name != FormatPartitionName(topic, index)) {
 			return fmt.Errorf("%w: log name %q is not TOPIC-INDEX with an index below partition_count=%d",

@@ -127,8 +127,10 @@ type Log struct {
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
-	PartitionCount int32
-	Settings       Settings
+	PartitionCount int16
+	// HistoryShift is added to the numbers of the log's histories; see ComputeHistoryNumber. It is 0 below cluster version 5.
+	HistoryShift uint16
+	Settings     Settings
 	// SettingsVersion is the version of the catalog that last changed Settings, or 0 below cluster version 2.
 	SettingsVersion uint64
 	// FirstOffset is that of the log's first record. State.Apply sets it above the offsets of deleted logs of this name.

@@ -83,6 +83,11 @@ type deletedName struct {
 	hash, firstOffset uint64
 	// logID is that of the last deleted log of the name, or 0 if a cluster version below 5 has deleted it.
 	logID ids.LogID
+	// Below lowestOffset, the logs of the name have had no records but those of the restored log with sourceHash, if that is not 0.
+	// Both are 0 if that is unknown.
+	lowestOffset, sourceHash uint64
+	// nextHistory is the lowest Log.ComputeHistoryNumber for a successor.
+	nextHistory uint32
 }
 
 func listFilterBits(hash uint64) (bits [nameFilterHashCount]uint32) {
@@ -92,17 +97,22 @@ func listFilterBits(hash uint64) (bits [nameFilterHashCount]uint32) {
 	return bits
 }
 
-func (u *usedOffsets) findFirstOffset(name string) uint64 {
+// findName returns what is known of the deleted logs called name, without commonOffset.
+func (u *usedOffsets) findName(name string) deletedName {
 	hash := xxh3.HashString(name)
 	if index := slices.IndexFunc(u.recentNames, func(entry deletedName) bool { return entry.hash == hash }); index >= 0 {
-		return max(u.commonOffset, u.recentNames[index].firstOffset)
+		return u.recentNames[index]
 	}
 	for _, bit := range listFilterBits(hash) {
 		if len(u.filter) != nameFilterBytes || u.filter[bit/8]&(1<<(bit%8)) == 0 {
-			return u.commonOffset
+			return deletedName{}
 		}
 	}
-	return max(u.commonOffset, u.filterOffset)
+	return deletedName{firstOffset: u.filterOffset}
+}
+
+func (u *usedOffsets) findFirstOffset(name string) uint64 {
+	return max(u.commonOffset, u.findName(name).firstOffset)
 }
 
 func (u *usedOffsets) addName(name string, firstOffset uint64) {
@@ -117,6 +127,9 @@ func (u *usedOffsets) addName(name string, firstOffset uint64) {
 	filter := make([]byte, nameFilterBytes)
 	copy(filter, u.filter)
 	for _, entry := range u.recentNames[:evictedCount] {
+		if entry.firstOffset == 0 {
+			continue // Its logs have had no record.
+		}
 		u.filterOffset = max(u.filterOffset, entry.firstOffset)
 		for _, bit := range listFilterBits(entry.hash) {
 			filter[bit/8] |= 1 << (bit % 8)
@@ -131,6 +144,7 @@ func (s *State) recordDeletion(log *Log, delta *Delta) {
 	if log == nil || s.ClusterVersion() < ids.ClusterVersion4 {
 		return
 	}
+	former := s.usedOffsets.findName(log.Name)
 	switch endOffset, isKnown := delta.EndOffsets[uint64(log.ID)]; {
 	case !isKnown:
 		s.usedOffsets.addName(log.Name, skipOffsets(log.MinOffset(), uint64(log.ID)))
@@ -141,18 +155,12 @@ func (s *State) recordDeletion(log *Log, delta *Delta) {
 		s.usedOffsets.addName(log.Name, 0)
 	}
 	if names := s.usedOffsets.recentNames; s.ClusterVersion() >= ids.ClusterVersion5 {
-		names[len(names)-1].logID = log.ID // addName has copied the slice.
+		describeSuccession(&names[len(names)-1], former, log) // addName has copied the slice.
 	}
 }
 
 // FindLastDeletedLog returns the ID of the last deleted log called name, or 0 if s has not recorded it.
-func (s *State) FindLastDeletedLog(name string) ids.LogID {
-	hash := xxh3.HashString(name)
-	if index := slices.IndexFunc(s.usedOffsets.recentNames, func(entry deletedName) bool { return entry.hash == hash }); index >= 0 {
-		return s.usedOffsets.recentNames[index].logID
-	}
-	return 0
-}
+func (s *State) FindLastDeletedLog(name string) ids.LogID { return s.usedOffsets.findName(name).logID }
 
 // recordEarlierDeletions notes the names that tombstones have kept until cluster version 4.
 func (s *State) recordEarlierDeletions() {
@@ -185,7 +193,10 @@ func (u *usedOffsets) toMessage() *catalogv1.UsedOffsets {
 	}
 	message := &catalogv1.UsedOffsets{Filter: u.filter, FilterOffset: u.filterOffset, CommonOffset: u.commonOffset}
 	message.RecentNames = convertAll(u.recentNames, func(entry deletedName) *catalogv1.DeletedName {
-		return &catalogv1.DeletedName{Hash: entry.hash, FirstOffset: entry.firstOffset, LogId: uint64(entry.logID)}
+		return &catalogv1.DeletedName{
+			Hash: entry.hash, FirstOffset: entry.firstOffset, LogId: uint64(entry.logID),
+			LowestOffset: entry.lowestOffset, SourceHash: entry.sourceHash, NextHistory: entry.nextHistory,
+		}
 	})
 	return message
 }
@@ -193,7 +204,10 @@ func (u *usedOffsets) toMessage() *catalogv1.UsedOffsets {
 func parseUsedOffsets(message *catalogv1.UsedOffsets) usedOffsets {
 	return usedOffsets{
 		recentNames: convertAll(message.GetRecentNames(), func(entry *catalogv1.DeletedName) deletedName {
-			return deletedName{hash: entry.Hash, firstOffset: entry.FirstOffset, logID: ids.LogID(entry.LogId)}
+			return deletedName{
+				hash: entry.Hash, firstOffset: entry.FirstOffset, logID: ids.LogID(entry.LogId),
+				lowestOffset: entry.LowestOffset, sourceHash: entry.SourceHash, nextHistory: entry.NextHistory,
+			}
 		}),
 		filter: message.GetFilter(), filterOffset: message.GetFilterOffset(), commonOffset: message.GetCommonOffset(),
 	}

@@ -57,8 +57,10 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch|flagCompressed) != 0:
+	case flags&flagStartsSequence != 0:
 		return payloadVersion
+	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch|flagCompressed) != 0:
+		return 4
 	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagRecordsKeyWindow) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks, c == CommandExpireKeys, c == CommandExtendKeys:
 		return 3
@@ -80,7 +82,7 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 //
 // A KeySearch may follow the body.
 const (
-	payloadVersion = 4
+	payloadVersion = 5
 
 	baseBytes      = 24
 	keyBytes       = 28
@@ -109,8 +111,10 @@ const (
 	flagKeyMatch  = 1 << 10
 	// flagCompressed is Header.IsCompressed. It has no section.
 	flagCompressed = 1 << 11
-	knownFlags     = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch | flagCompressed
+	// flagStartsSequence is Producer.StartsSequence. It has no section.
+	flagStartsSequence = 1 << 12
+	knownFlags         = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch | flagCompressed | flagStartsSequence
 
 	// MaxHeaderBytes is the most that AppendHeader and AttachKeySearch add. An append has no key if it has an identity.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -136,6 +140,9 @@ type Producer struct {
 	CountsRecords bool
 	// KeepsOutcome makes the log remember whether the append stored its records or repeated a key, for OutcomeRetried.
 	KeepsOutcome bool
+	// StartsSequence lets a producer with CountsRecords, of which the log has never stored an append, begin at Sequence.
+	// It needs ids.ClusterVersion5.
+	StartsSequence bool
 }
 
 // KeyHash is the hash of an idempotency key. The zero value means no key.
@@ -279,6 +286,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if header.Producer.KeepsOutcome {
 		flags |= flagKeepsOutcome
 	}
+	if header.Producer.StartsSequence {
+		flags |= flagStartsSequence
+	}
 	if header.SetsRevision {
 		flags |= flagSetsRevision
 	}
@@ -357,6 +367,7 @@ func (p *Payload) Decode(data []byte) error {
 		producer.FirstUnacknowledged, producer.BeginIndex = order.Uint64(rest[20:]), order.Uint64(rest[28:])
 		producer.CountsRecords = flags&flagCountsRecords != 0
 		producer.KeepsOutcome = flags&flagKeepsOutcome != 0
+		producer.StartsSequence = flags&flagStartsSequence != 0
 		rest = rest[producerBytes:]
 	}
 	if flags&flagOffset != 0 {

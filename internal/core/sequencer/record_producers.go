@@ -144,7 +144,7 @@ func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint
 		return OutcomePossibleDuplicate
 	case mayBeEvicted && (!isFirst || producer.Epoch == 0):
 		return OutcomeProducerExpired
-	case !isFirst:
+	case !isFirst && !producer.StartsSequence:
 		return OutcomeSequenceGap
 	default:
 		return OutcomeNone

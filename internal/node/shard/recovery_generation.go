@@ -43,23 +43,11 @@ func (r RecoveryPoints) CheckOffset(offset *uint64, generation *uint32) error {
 	if err := r.checkGeneration(*generation); err != nil || offset == nil {
 		return err
 	}
-	recoveryOffset := ids.FindSharedOffset(r, r.findGeneration(*offset, *generation))
+	recoveryOffset := ids.FindSharedOffset(r, ids.FindOffsetGeneration(r, *offset, *generation))
 	if *offset <= recoveryOffset {
 		return nil
 	}
 	return r.newRecoveryError(*offset, recoveryOffset)
-}
-
-// findGeneration returns generation, or a later one in whose range of offsets a record ends at offset.
-func (r RecoveryPoints) findGeneration(offset uint64, generation uint32) uint32 {
-	isLater := generation == 0
-	for _, point := range r {
-		if isLater && 0 < point.ResumeOffset && point.ResumeOffset <= offset {
-			generation = point.Generation
-		}
-		isLater = isLater || point.Generation == generation
-	}
-	return generation
 }
 
 // ExplainAbsence returns the error for an offset at which no record of the log ends, or nil unless a recovery is the cause.

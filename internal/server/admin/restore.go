@@ -34,6 +34,8 @@ type restoration struct {
 	// absent has the logs to create, by replica count. names also has those that an earlier call has created.
 	absent map[int][]*restore.LogPlan
 	names  []string
+	// plannedNames is the set of names.
+	plannedNames map[string]bool
 	// namesWithoutKeys has the logs with restore.LogPlan.MayLoseKeys.
 	namesWithoutKeys []string
 }
@@ -61,7 +63,7 @@ func (s *Service) Restore(ctx context.Context, request *weirv1.RestoreRequest) (
 
 func (s *Service) newRestoration(request *weirv1.RestoreRequest, plan *restore.Plan) *restoration {
 	return &restoration{
-		Service: s, request: request, plan: plan, absent: map[int][]*restore.LogPlan{},
+		Service: s, request: request, plan: plan, absent: map[int][]*restore.LogPlan{}, plannedNames: map[string]bool{},
 		response: &weirv1.RestoreResponse{ClusterId: plan.Source.ClusterID()},
 	}
 }
@@ -94,6 +96,8 @@ func (r *restoration) getName(log *restore.LogPlan) string {
 	return cmp.Or(r.request.NewName, log.Log.Name)
 }
 
+func (r *restoration) isPlanned(name string) bool { return r.plannedNames[name] }
+
 func (r *restoration) addWarning(format string, arguments ...any) {
 	if len(r.response.Warnings) < maxListedFailures {
 		r.response.Warnings = append(r.response.Warnings, fmt.Sprintf(format, arguments...))
@@ -114,6 +118,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		r.addWarning("the logs in a damaged object may end early: %s", description)
 	}
 	var failures []*weirv1.BackupLog
+	renamedCopies := r.findRenamedCopies(state)
 	for index := range r.plan.Logs {
 		log := &r.plan.Logs[index]
 		name, existing := r.getName(log), state.LogByName(r.getName(log))
@@ -121,6 +126,9 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		switch {
 		case log.Err != nil:
 			failures = append(failures, description)
+			continue
+		case renamedCopies[log] != "":
+			r.addWarning("log %q is left out, because its name is not available and log %q is its copy", name, renamedCopies[log])
 			continue
 		case existing == nil:
 			replicaCount := log.Log.ReplicaCount
@@ -136,7 +144,8 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 			r.addWarning("the cluster has the internal log %q, so the members of its Kafka groups join again", name)
 			continue
 		default:
-			return fmt.Errorf("log %q %w; delete it, or give the restored log another name with --as", name, catalog.ErrAlreadyExists)
+			return fmt.Errorf("log %q %w; give the restored log another name with --as, or delete the existing one if it has never had a record",
+				name, catalog.ErrAlreadyExists)
 		}
 		if log.Warning != nil {
 			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
@@ -144,6 +153,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		if log.MayLoseKeys {
 			r.namesWithoutKeys = append(r.namesWithoutKeys, name)
 		}
+		r.plannedNames[name] = true
 		r.names, response.Logs = append(r.names, name), append(response.Logs, description)
 	}
 	r.warnOfLostKeys(r.namesWithoutKeys, "that retention has removed, because no key object has them")
@@ -167,6 +177,39 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 		state = state.Apply(&catalog.Delta{PutLogs: placed})
 	}
 	return nil
+}
+
+// findRenamedCopies returns the names under which state has whole copies of the logs whose own names are in use or have used their
+// offsets. The restore of a cluster cannot rename a log, so the operator restores those singly first.
+func (r *restoration) findRenamedCopies(state *catalog.State) map[*restore.LogPlan]string {
+	if r.request.Log != "" {
+		return nil
+	}
+	type sourceKey struct {
+		clusterID string
+		logID     ids.LogID
+		endByte   uint64
+	}
+	copyNames := map[sourceKey]string{}
+	for _, log := range state.Logs() {
+		if log.Origin != nil && !log.Deleting && !log.Closing {
+			copyNames[sourceKey{log.Origin.ClusterID, log.Origin.LogID, log.Origin.EndByte}] = log.Name
+		}
+	}
+	renamedCopies := map[*restore.LogPlan]string{}
+	for index := range r.plan.Logs {
+		log := &r.plan.Logs[index]
+		if log.Origin == nil {
+			continue
+		}
+		copyName := copyNames[sourceKey{log.Origin.ClusterID, log.Origin.LogID, log.Origin.EndByte}]
+		existing := cmp.Or(state.LogByName(log.Log.Name), state.FindPartition(log.Log.Partition()))
+		isUnavailable := existing != nil && !r.isRestoredAlready(existing, log)
+		if copyName != "" && (isUnavailable || (existing == nil && state.CheckRestoredOffsets(log.Log, &log.RestoreSource) != nil)) {
+			renamedCopies[log] = copyName
+		}
+	}
+	return renamedCopies
 }
 
 // isRestoredAlready reports whether existing is what an earlier call has made of log. A single log, or a time, must match exactly.
@@ -213,14 +256,14 @@ func (r *restoration) placeRestoredLogs(
 	if err != nil {
 		return nil, err
 	}
-	for index := range placed {
-		placed[index] = state.RestoreLog(placed[index], logs[index].RestoreSource)
+	for index, source := range logs {
+		placed[index] = state.RestoreLog(placed[index], source.RestoreSource)
+		log := &placed[index]
+		if err := cmp.Or(state.CheckRestoredPartition(log, source.Log, r.isPlanned), state.CheckRestoredOffsets(log, &source.RestoreSource)); err != nil {
+			return nil, err
+		}
 	}
-	if r.request.Log != "" {
-		// The name must not hide a topic, or be hidden by one.
-		err = cmp.Or(state.AssignPartitions(placed, int(placed[0].PartitionCount)), state.CheckRestoredPartition(&placed[0], logs[0].Log))
-	}
-	return placed, err
+	return placed, nil
 }
 
 func (r *restoration) createLogs(ctx context.Context) error {
@@ -231,8 +274,22 @@ func (r *restoration) createLogs(ctx context.Context) error {
 			return err
 		}
 	}
+	// Partition 0 makes its topic visible, so it follows the others.
+	for _, isFirstPartition := range []bool{false, true} {
+		if err := r.createSelectedLogs(ctx, probe, func(log *restore.LogPlan) bool {
+			_, index := log.Log.Partition()
+			return (index == 0) == isFirstPartition
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restoration) createSelectedLogs(ctx context.Context, probe *cluster.HostProbe, isSelected func(*restore.LogPlan) bool) error {
 	for _, replicaCount := range slices.Sorted(maps.Keys(r.absent)) {
-		for batch := range slices.Chunk(r.absent[replicaCount], restoredLogsPerDelta) {
+		selected := slices.DeleteFunc(slices.Clone(r.absent[replicaCount]), func(log *restore.LogPlan) bool { return !isSelected(log) })
+		for batch := range slices.Chunk(selected, restoredLogsPerDelta) {
 			_, err := r.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 				logs, err := r.placeRestoredLogs(state, batch, replicaCount, probe.IsUsable)
 				return catalog.Delta{PutLogs: logs}, cmp.Or(err, checkSuspectMajorities(logs, probe.Suspecting))

@@ -79,7 +79,7 @@ type connection struct {
 	splices []splice
 	// borrowedBuffers return to weirv1.BufferPool once their response is encoded or, with a splice, written. They belong to the writer.
 	borrowedBuffers []*[]byte
-	// readAheads, leaderSearch, gaps, acknowledgements and catalogOutage belong to the writer.
+	// readAheads, leaderSearch, acknowledgements and catalogOutage belong to the writer.
 	readAheads       readAheadTable
 	leaderSearch     leaderSearch
 	catalogOutage    readGap

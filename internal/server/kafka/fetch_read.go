@@ -5,6 +5,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -104,7 +105,7 @@ func (r *partitionRead) run(ctx context.Context) {
 	r.formerBytes = len(output)
 	r.encoder = batch.Encoder{
 		Output: output, MaxBytes: len(output) + r.grantedBytes, NextOffset: selection.From,
-		LeaderEpoch: epoch.EncodeHistory(f.state.Log(selection.Log).ComputeRecoveryGeneration()),
+		LeaderEpoch: epoch.EncodePresentHistory(f.state.Log(selection.Log)),
 	}
 	if r.err != nil {
 		return
@@ -118,6 +119,7 @@ func (r *partitionRead) run(ctx context.Context) {
 		return needsMore && r.err == nil
 	})
 	r.encoder.Flush()
+	r.shrinkOutput()
 	r.result = result
 	r.err = cmp.Or(err, r.err)
 }
@@ -152,10 +154,21 @@ func (r *partitionRead) allocateOutput(first *record.Batch, sizeBytes int) {
 		return
 	}
 	const maxOverheadBytes = 80 // A batch header, and the lengths and deltas of one record.
-	recordCount := min(max(r.view.NextOffset, first.EndOffset())-first.Offset, uint64(r.grantedBytes))
+	recordCount := min(r.view.Gaps.CountRecords(first.Offset, max(r.view.NextOffset, first.EndOffset())), uint64(r.grantedBytes))
 	estimatedBytes := int(recordCount) * (sizeBytes/int(first.RecordCount) + maxOverheadBytes)
 	r.buffer = weirv1.BufferPool.Get(min(estimatedBytes, r.grantedBytes))
 	r.encoder.Output = (*r.buffer)[:0]
+}
+
+// shrinkOutput replaces a buffer that allocateOutput has overestimated, because a response is charged only for its used bytes.
+func (r *partitionRead) shrinkOutput() {
+	const maxCapacityFactor, maxSpareBytes = 2, 4 << 10
+	if r.buffer == nil || cap(*r.buffer) <= maxCapacityFactor*len(r.encoder.Output)+maxSpareBytes {
+		return
+	}
+	r.encoder.Output = slices.Clone(r.encoder.Output)
+	weirv1.BufferPool.Put(r.buffer)
+	r.buffer = nil
 }
 
 // completeRead adds the result of read to the response. It returns false if the node has no memory for that.
@@ -164,14 +177,18 @@ func (f *fetchCall) completeRead(ctx context.Context, read *partitionRead) (hasB
 		*f.borrowedBuffers = append(*f.borrowedBuffers, read.buffer)
 	}
 	selection, result, err := &f.reads[read.index], read.result, read.err
+	log := f.state.Log(selection.Log)
+	if read.grantedBytes > 0 {
+		err = f.server.escalateReadError(log, readKey{log: log.ID, start: int64(selection.From)}, err)
+	}
+	result = raiseToFirstOffset(log, result)
 	if err == nil && selection.From > result.EndOffset {
 		// A new leader may not yet know of all that its predecessor committed.
-		result, err = readOffsets(ctx, f.node, selection.Log)
+		result, err = readOffsets(ctx, f.node, log)
 		if err == nil && selection.From > result.EndOffset {
 			err = kerr.OffsetOutOfRange
 		}
 	}
-	log := f.state.Log(selection.Log)
 	err = explainLostOffset(log, selection.From, err)
 	// A consumer from another history must validate its position, and not reset it as out of range.
 	err = cmp.Or(f.server.confirmHistory(f.node, log), err)
@@ -196,6 +213,6 @@ func (f *fetchCall) completeRead(ctx context.Context, read *partitionRead) (hasB
 			f.nextReads = append(f.nextReads, node.LogRead{Log: selection.Log, From: selection.From, MaxBytes: read.grantedBytes})
 		}
 	}
-	f.isFinal = f.isFinal || selection.From < result.EndOffset
+	f.isFinal = f.isFinal || max(selection.From, log.FirstOffset) < result.EndOffset
 	return hasBudget
 }

@@ -2,42 +2,97 @@ package kafka
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// maxTrackedLogs bounds the memory of a gapTracker.
-const maxTrackedLogs = 64
+const (
+	// maxTrackedLogs bounds the memory of a gapTracker.
+	maxTrackedLogs = 64
+	// gapExpiry is the age from which a gap yields to others. Its retries may have gone to another leader.
+	gapExpiry = 10 * time.Second
+)
 
 var errPredecessorMissing = fmt.Errorf("an earlier batch must be retried first: %w", kerr.NotEnoughReplicas)
 
 // gapTracker reports a sequence gap only when a batch meets it for the second time, so that the client has had the
 // opportunity to retry the missing one. librdkafka can overtake its own retry when a leader changes, and it answers a
-// gap by renumbering the unacknowledged records of all partitions. The zero value is empty.
+// gap by renumbering the unacknowledged records of all partitions.
+//
+// A producer continues its sequence in a recreated topic, where no retry can fill the gap. So in such a log the lowest batch
+// gets a third attempt, with sequencer.Producer.StartsSequence. The zero value is empty.
 type gapTracker struct {
-	// sequences has the batches that have met a gap since their log last had another result on the connection.
-	sequences map[ids.LogID][]uint32
+	mutex sync.Mutex
+	gaps  map[ids.LogID]*sequenceGap
+}
+
+// sequenceGap has the batches that have met a gap since their log last had another result on the connection.
+type sequenceGap struct {
+	sequences []uint32
+	startTime time.Time
+	// isConfirmed means that the lowest of sequences has met the gap twice, and isFinal that it has also failed to start the sequence.
+	isConfirmed, isFinal bool
+}
+
+// mayHavePredecessor reports whether producers may have begun their sequences in a deleted log of the same partition as log.
+func mayHavePredecessor(state *catalog.State, log ids.LogID) bool {
+	entry := state.Log(log)
+	return entry != nil && entry.FirstOffset > 0 && state.ClusterVersion() >= ids.ClusterVersion5
+}
+
+// mayStartSequence reports whether the batch with sequence is to get its third attempt.
+func (t *gapTracker) mayStartSequence(state *catalog.State, log ids.LogID, sequence uint32) bool {
+	if !mayHavePredecessor(state, log) {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	gap := t.gaps[log]
+	return gap != nil && gap.isConfirmed && sequence == slices.Min(gap.sequences)
 }
 
 // convertGap takes the results of a connection's batches in order, and returns the error to report for each.
-func (t *gapTracker) convertGap(log ids.LogID, sequence uint32, err error) error {
+func (t *gapTracker) convertGap(state *catalog.State, partition *producedPartition) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	err := partition.result.Err
 	if convertError(err) != kerr.OutOfOrderSequenceNumber.Code {
-		delete(t.sequences, log)
+		delete(t.gaps, partition.log)
 		return err
 	}
-	sequences, isTracked := t.sequences[log]
+	gap := t.gaps[partition.log]
+	if gap == nil && len(t.gaps) == maxTrackedLogs {
+		maps.DeleteFunc(t.gaps, func(_ ids.LogID, other *sequenceGap) bool { return time.Since(other.startTime) > gapExpiry })
+	}
 	switch {
-	case slices.Contains(sequences, sequence) || len(sequences) == sequencer.MaxStoredBatches:
+	case gap == nil && len(t.gaps) == maxTrackedLogs && mayHavePredecessor(state, partition.log):
+		// All partitions of a recreated topic have a gap. The tracked ones make room when they start.
+	case gap == nil && len(t.gaps) == maxTrackedLogs:
 		return err
-	case !isTracked && len(t.sequences) == maxTrackedLogs:
+	case gap == nil:
+		if t.gaps == nil {
+			t.gaps = map[ids.LogID]*sequenceGap{}
+		}
+		t.gaps[partition.log] = &sequenceGap{sequences: []uint32{partition.sequence}, startTime: time.Now()}
+	case slices.Contains(gap.sequences, partition.sequence):
+		gap.isFinal = gap.isFinal || partition.startsSequence || !mayHavePredecessor(state, partition.log)
+		if gap.isFinal {
+			return err
+		}
+		gap.isConfirmed = gap.isConfirmed || partition.sequence == slices.Min(gap.sequences)
+	case len(gap.sequences) == sequencer.MaxStoredBatches:
 		return err
-	case t.sequences == nil:
-		t.sequences = map[ids.LogID][]uint32{}
+	default:
+		gap.isConfirmed = gap.isConfirmed && partition.sequence > slices.Min(gap.sequences)
+		gap.sequences = append(gap.sequences, partition.sequence)
 	}
-	t.sequences[log] = append(sequences, sequence)
 	return errPredecessorMissing
 }

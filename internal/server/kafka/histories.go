@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -38,7 +39,7 @@ func explainLostOffset(log *catalog.Log, offset uint64, err error) error {
 }
 
 // findEpochOffsets answers a consumer's check for truncation. An epoch is valid up to the lowest offset of any later
-// forced recovery, and otherwise up to the end of the log.
+// forced recovery, and otherwise up to the end of the log. No answer names a removed record.
 func (s *Server) findEpochOffsets(
 	ctx context.Context, sender *call, request *kmsg.OffsetForLeaderEpochRequest,
 ) *kmsg.OffsetForLeaderEpochResponse {
@@ -73,12 +74,17 @@ func (s *Server) findEpochOffsets(
 func (s *Server) findEpochEnd(
 	ctx context.Context, localNode *node.Node, log *catalog.Log, queried int32,
 ) (int64, error) {
-	result, err := readOffsets(ctx, localNode, log.ID)
+	result, err := readOffsets(ctx, localNode, log)
 	if err != nil {
 		return -1, err
 	}
-	sharedOffset := ids.FindSharedOffset(log.ListRecoveryPoints(), epoch.FindGeneration(log, queried))
-	return int64(min(result.EndOffset, sharedOffset)), s.confirmHistory(localNode, log)
+	endOffset := min(result.EndOffset, ids.FindSharedOffset(log.ListRecoveryPoints(), epoch.FindGeneration(log, queried)))
+	views, errs := localNode.CaptureViews([]node.LogRead{{Log: log.ID}}, 0)
+	// A consumer truncates to the result. If a Fetch from there got OFFSET_OUT_OF_RANGE, it would skip to the end.
+	if views[0].Gaps.Skip(endOffset) < views[0].FirstOffset {
+		endOffset = views[0].FirstOffset
+	}
+	return int64(endOffset), cmp.Or(errs[0], s.confirmHistory(localNode, log))
 }
 
 // findReadableLog returns the log of a partition that the sender may read in the history of clientEpoch.

@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
@@ -39,8 +40,17 @@ func (g *callGroup) start(function func()) {
 func (g *callGroup) wait() { _ = g.group.Wait() }
 
 // readOffsets returns the first and the end offset of log. It is linearizable.
-func readOffsets(ctx context.Context, localNode *node.Node, log ids.LogID) (node.ReadResult, error) {
-	return localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})
+func readOffsets(ctx context.Context, localNode *node.Node, log *catalog.Log) (node.ReadResult, error) {
+	result, err := localNode.Read(ctx, node.ReadRequest{Log: log.ID, From: new(uint64(math.MaxUint64)), Linearizable: true})
+	return raiseToFirstOffset(log, result), err
+}
+
+// raiseToFirstOffset moves the range of a log without any record from 0 to where its first record will be. A client that compares
+// two answers would take the later move for a removal of records, and skip to the end.
+func raiseToFirstOffset(log *catalog.Log, result node.ReadResult) node.ReadResult {
+	result.FirstOffset = max(result.FirstOffset, log.FirstOffset)
+	result.EndOffset = max(result.EndOffset, log.FirstOffset)
+	return result
 }
 
 func (s *Server) listOffsets(
@@ -61,10 +71,10 @@ func (s *Server) listOffsets(
 				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition,
 					partition.CurrentLeaderEpoch)
 				if err == nil {
-					err = findOffset(ctx, sender.node, log.ID, partition.Timestamp, result)
+					err = s.findOffset(ctx, sender.node, log, partition.Timestamp, result)
 				}
 				if err == nil {
-					result.LeaderEpoch = epoch.EncodeHistory(log.ComputeRecoveryGeneration())
+					result.LeaderEpoch = epoch.EncodePresentHistory(log)
 					err = s.confirmHistory(sender.node, log)
 				}
 				result.ErrorCode = convertReadError(err)
@@ -78,16 +88,16 @@ func (s *Server) listOffsets(
 }
 
 // findOffset leaves target unchanged if no record has timestamp or a later one.
-func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timestamp int64,
+func (s *Server) findOffset(ctx context.Context, localNode *node.Node, log *catalog.Log, timestamp int64,
 	target *kmsg.ListOffsetsResponseTopicPartition,
 ) error {
 	if timestamp >= 0 || timestamp == maxTimestamp {
-		match, err := findRecordByTime(ctx, localNode, log, timestamp)
+		match, err := findRecordByTime(ctx, localNode, log.ID, timestamp)
 		if match != nil && err == nil {
 			target.Offset = int64(match.Offset)
 			target.Timestamp = match.EventTime()
 		}
-		return err
+		return s.escalateReadError(log, readKey{log: log.ID, start: timestamp, isTime: true}, err)
 	}
 	result, err := readOffsets(ctx, localNode, log)
 	switch {

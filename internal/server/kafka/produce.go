@@ -37,6 +37,8 @@ type produceCall struct {
 	// pendingCount is the number of partitions without a result. done is closed when it reaches zero.
 	pendingCount atomic.Int64
 	done         chan struct{}
+	// gaps is that of the connection.
+	gaps *gapTracker
 }
 
 type producedPartition struct {
@@ -44,6 +46,8 @@ type producedPartition struct {
 	result node.AppendResult
 	// sequence is that of the first record.
 	sequence uint32
+	// startsSequence is sequencer.Producer.StartsSequence.
+	startsSequence bool
 	// producerTimestamp is the BatchIdentity.MaxTimestamp of an idempotent batch, and otherwise 0.
 	producerTimestamp uint64
 	// hasProducerTimes means that the records keep their timestamps, so the response has no log append time.
@@ -88,7 +92,7 @@ func (c *connection) startProduce(
 		nameBytes += len(topic.Topic)
 	}
 	pending := &produceCall{
-		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}),
+		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}), gaps: &c.gaps,
 	}
 	pending.pendingCount.Store(int64(partitionCount))
 	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, pending)
@@ -106,11 +110,12 @@ func (c *connection) startProduce(
 			c.acknowledgements.refuseFalseRetries(pending)
 		}
 		c.server.countResults(pending, convertMilliseconds(request.TimeoutMillis), time.Since(startTime))
+		state := c.server.config.Cluster.Catalog()
 		for index := range pending.partitions {
 			partition := &pending.partitions[index]
-			partition.result.Err = c.gaps.convertGap(partition.log, partition.sequence, partition.result.Err)
+			partition.result.Err = c.gaps.convertGap(state, partition)
 		}
-		failure := pending.fillResponse(sender.node, c.server.config.Cluster.Catalog())
+		failure := pending.fillResponse(sender.node, state)
 		if !needsResponse {
 			c.auditResponse(&pending.response)
 			return nil, failure // As in Kafka, a closed connection makes the client refresh its metadata.
@@ -245,6 +250,8 @@ func (s *Server) queueAppend(
 	}
 	partition := &queue.call.partitions[request.RequestID]
 	partition.sequence = uint32(parsed.Header().Producer.Sequence)
+	partition.startsSequence = parsed.Header().Producer.CountsRecords && queue.call.gaps.mayStartSequence(state, request.Log, partition.sequence)
+	parsed.Header().Producer.StartsSequence = partition.startsSequence
 	partition.producerTimestamp = parsed.Header().Identity.MaxTimestamp
 	partition.hasProducerTimes = parsed.KeepsProducerTimes()
 	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords

@@ -69,7 +69,7 @@ func (c *call) planTrim(
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	offsets, err := readOffsets(ctx, c.node, id)
+	offsets, err := readOffsets(ctx, c.node, state.Log(id))
 	if err != nil {
 		return 0, kerr.ErrorForCode(convertReadError(err))
 	}

@@ -63,6 +63,7 @@ type Server struct {
 	producerIDs   producerIDSource
 	warnings      rate.Sometimes
 	refusals      refusalLimits
+	readFailures  readFailureTable
 }
 
 // New returns a server that has not started.

@@ -35,6 +35,8 @@ type Contents struct {
 	IDs []ID
 	// gaps lists the records that do not follow their predecessor's offset.
 	gaps []gapEnd
+	// CreationOffset is 0, or where the first record of a log that has had none will be. Kafka clients get it as the end.
+	CreationOffset uint64
 	// Period selects the operations to which the promises apply. Others may have reached another log of the same name.
 	Period Period
 	// Recovery is the forced recovery that precedes Period, or nil.
@@ -113,7 +115,7 @@ func (c Contents) FindID(offset uint64) (id ID, isFound bool) {
 // isEnd reports whether the log can have ended at offset.
 func (c Contents) isEnd(offset uint64) bool {
 	_, isFound := c.FindID(offset - 1)
-	return offset <= c.FirstOffset || isFound
+	return offset <= c.FirstOffset || offset == c.CreationOffset || isFound
 }
 
 // Verdict is the result of Check.

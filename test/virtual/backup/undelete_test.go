@@ -233,13 +233,6 @@ func TestUndeletedPartitionsFormATopicAndExtendNoOther(t *testing.T) {
 			require.NoError(t, err)
 			require.Zero(t, response.Topics[0].ErrorCode)
 		}
-		countPartitions := func(topic string) int {
-			request := kmsg.NewPtrMetadataRequest()
-			request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
-			response, err := request.RequestWith(t.Context(), kafka)
-			require.NoError(t, err)
-			return len(response.Topics[0].Partitions)
-		}
 		createTopic(2)
 		partitions := []string{"topic-0", "topic-1"}
 		for _, log := range slices.Backward(partitions) {
@@ -253,8 +246,8 @@ func TestUndeletedPartitionsFormATopicAndExtendNoOther(t *testing.T) {
 			undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: log, NewName: "former-" + log})
 			require.Len(t, readValues(t, c, "former-"+log), 3)
 		}
-		require.Equal(t, 2, countPartitions("former-topic"))
-		require.Equal(t, 1, countPartitions("topic"))
+		require.Equal(t, 2, countPartitions(t, c, "former-topic"))
+		require.Equal(t, 1, countPartitions(t, c, "topic"))
 
 		growth := kmsg.NewPtrCreatePartitionsRequest()
 		growth.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: "topic", Count: 2}}
@@ -262,7 +255,7 @@ func TestUndeletedPartitionsFormATopicAndExtendNoOther(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "topic-1"}))
 		undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: "topic-1"})
-		require.Equal(t, 2, countPartitions("topic"))
+		require.Equal(t, 2, countPartitions(t, c, "topic"))
 	})
 }
 

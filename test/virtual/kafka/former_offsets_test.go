@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -96,5 +99,64 @@ func TestGroupOfAFormerTopicContinuesAtTheEarliestOffset(t *testing.T) {
 		requireEarliestOffset()
 		appendValues(c, leader, "new")
 		requireEarliestOffset()
+	})
+}
+
+func TestEmptyRecreatedTopicAcceptsTheFirstOffsetThatItReports(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := recreateTopic(t, c, leader)
+		leader = c.FindLeader(topicName)
+		_, err := leader.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: topicName, From: new(uint64(1))})
+		firstOffset := weirv1.ExtractError(err).GetFirstOffset()
+		require.Greater(t, firstOffset, uint64(1))
+		page, err := c.Client.Read(t.Context(), topicName, client.AtOffset(firstOffset), 0)
+		require.NoError(t, err)
+		require.Empty(t, page.Records)
+		require.NoError(t, c.Client.SetCursor(t.Context(), topicName, "native", firstOffset))
+		_, err = c.Client.Read(t.Context(), topicName, client.AtOffset(firstOffset+1), 0)
+		require.ErrorContains(t, err, "beyond the end")
+
+		const latestTimestamp = -1
+		require.EqualValues(t, firstOffset, b.listOffset(topicName, earliestTimestamp).Offset)
+		require.EqualValues(t, firstOffset, b.listOffset(topicName, latestTimestamp).Offset)
+		requireCode(t, nil, commitOffset(t, c.NewKafkaClient("consumer"), int64(firstOffset), -1))
+		for _, offset := range []int64{0, 1, int64(firstOffset)} {
+			request := newFetchRequest(topicName, offset)
+			request.MaxWaitMillis = 500
+			startTime := time.Now()
+			fetched := b.fetch(request)
+			requireCode(t, nil, fetched.ErrorCode)
+			require.Equal(t, []int64{int64(firstOffset), int64(firstOffset)}, []int64{fetched.LogStartOffset, fetched.HighWatermark})
+			require.GreaterOrEqual(t, time.Since(startTime), 500*time.Millisecond, "offset=%d", offset)
+		}
+
+		reader := c.Client.NewReader(topicName, client.AtOffset(firstOffset))
+		defer reader.Close()
+		time.AfterFunc(5*time.Second, func() { b.produceBatch(newBatch("new")) })
+		records, err := reader.Next(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, firstOffset, records[0].Offset)
+		time.Sleep(time.Second)
+		require.Equal(t, []string{"new"}, b.fetchValues(int64(firstOffset), -1))
+	})
+}
+
+// librdkafka and KafkaJS continue their sequence, and stop for good after OUT_OF_ORDER_SEQUENCE_NUMBER.
+func TestIdempotentProducerContinuesInARecreatedTopic(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := recreateTopic(t, c, leader)
+		requireResults := func(expected error, sequences ...int32) {
+			t.Helper()
+			for _, sequence := range sequences {
+				requireCode(t, expected, b.produceBatch(newSequencedBatch(0, sequence, fmt.Sprint(sequence))).ErrorCode)
+			}
+		}
+		// 11 has overtaken 10, and must not start the sequence.
+		requireResults(kerr.NotEnoughReplicas, 11, 10, 11, 11, 10, 11)
+		requireResults(nil, 10, 11, 10)
+		require.Equal(t, []string{"10", "11"}, b.fetchValues(0, -1))
+
+		requireResults(kerr.NotEnoughReplicas, 13, 13)
+		requireResults(kerr.OutOfOrderSequenceNumber, 13)
 	})
 }

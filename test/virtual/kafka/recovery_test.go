@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -110,7 +111,11 @@ func TestRecoveredLogRefusesClientsWithoutEpochsUntilTheyWereStopped(t *testing.
 		page, err := survivor.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: topicName, Limit: 2})
 		require.NoError(t, err)
 		requireResult := func(expected error) {
-			requireCode(t, expected, commitOffset(t, committer, int64(page.NextOffset), -1))
+			// Only the new history has that offset, and both have 1. A lost record may have ended at 2.
+			requireCode(t, nil, commitOffset(t, committer, int64(page.NextOffset), -1))
+			require.EqualValues(t, page.NextOffset, fetchGroupOffset(t, committer))
+			requireCode(t, nil, commitOffset(t, committer, 1, -1))
+			requireCode(t, cmp.Or[error](expected, kerr.OffsetOutOfRange), commitOffset(t, committer, 2, -1))
 			leader := connectBroker(t, c, c.FindLeader(topicName))
 			requireCode(t, expected, leader.fetch(newFetchRequest(topicName, int64(page.NextOffset))).ErrorCode)
 			status, err := survivor.Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
@@ -180,5 +185,38 @@ func TestCommitOfANegativeOffsetDeletesTheCursor(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, list.Cursors, "offset=%d", offset)
 		}
+	})
+}
+
+// findEpochEnd returns the offset to which a consumer with records of recordEpoch truncates.
+func (b broker) findEpochEnd(recordEpoch int32) int64 {
+	b.t.Helper()
+	partitions := []kmsg.OffsetForLeaderEpochRequestTopicPartition{{CurrentLeaderEpoch: -1, LeaderEpoch: recordEpoch}}
+	request := &kmsg.OffsetForLeaderEpochRequest{Version: 4, Topics: []kmsg.OffsetForLeaderEpochRequestTopic{{Topic: topicName, Partitions: partitions}}}
+	result := b.call(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions[0]
+	requireCode(b.t, nil, result.ErrorCode)
+	return result.EndOffset
+}
+
+func TestConsumerIsNeverTruncatedToARemovedRecord(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, survivor *virtual.Node) {
+		b := connectBroker(t, c, survivor)
+		requireCode(t, nil, b.produceBatch(newBatch("removed", "kept")).ErrorCode)
+		b.requireDeletion(1, nil, 1)
+		for _, node := range c.ListOthers(survivor) {
+			node.Kill()
+		}
+		time.Sleep(2 * time.Second)
+		recoverTopic(t, survivor)
+		b = connectBroker(t, c, survivor)
+		const foreignEpoch = 1<<26 | 1<<11 // No history has it, so the log shares no record with it.
+		require.EqualValues(t, 1, b.findEpochEnd(foreignEpoch))
+		require.EqualValues(t, 2, b.findEpochEnd(0))
+
+		resumeOffset := b.produceBatch(newBatch("new 1", "new 2")).BaseOffset
+		b.requireDeletion(resumeOffset, nil, resumeOffset)
+		require.EqualValues(t, 2, b.findEpochEnd(0), "a Fetch from the start of the gap succeeds")
+		b.requireDeletion(resumeOffset+1, nil, resumeOffset+1)
+		require.Equal(t, resumeOffset+1, b.findEpochEnd(0))
 	})
 }

@@ -24,7 +24,7 @@ func TestGroupOffsetStaysInRangeWhenARecreatedTopicGetsItsFirstRecord(t *testing
 		appendValues(c, c.FindLeader(topicName), "new")
 		earliest := b.listOffset(topicName, earliestTimestamp)
 		requireCode(t, nil, earliest.ErrorCode)
-		knownbug.ExpectFailure(t, "sarama-recreation", func(t require.TestingT) { require.GreaterOrEqual(t, groupOffset, earliest.Offset) })
+		require.Equal(t, groupOffset, earliest.Offset)
 	})
 }
 

@@ -65,12 +65,31 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 				return err
 			}
 		}
+		if contents.EndOffset() == 0 {
+			contents.CreationOffset, err = s.fetchCreationOffset(ctx, log)
+			if err != nil {
+				return err
+			}
+		}
 		contents.Period = period
 		log.periods = append(log.periods, endedPeriod{
 			Contents: contents, change: log.change, trimmedOffset: min(contents.FirstOffset, log.maxFirstOffset),
 		})
 		return nil
 	})
+}
+
+// fetchCreationOffset returns the offset at which log was created, which the refusal of a lower one names.
+func (s *scenario) fetchCreationOffset(ctx context.Context, log *logState) (uint64, error) {
+	_, err := s.drawMember().Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(uint64(1)), Limit: 1})
+	switch refusal := weirv1.ExtractError(err); {
+	case refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE:
+		return 0, nil
+	case refusal.GetFirstOffset() > 0:
+		return refusal.FirstOffset, nil
+	default:
+		return 0, err
+	}
 }
 
 // requireOnlyGapBetween requires that log has removed no record from fromOffset up to firstOffset. It returns the error of

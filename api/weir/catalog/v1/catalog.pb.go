@@ -541,7 +541,9 @@ type Log struct {
 	// Set from cluster version 4 on.
 	Origin *Origin `protobuf:"bytes,40,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Set from cluster version 4 on.
-	Closing       bool `protobuf:"varint,41,opt,name=closing,proto3" json:"closing,omitempty"`
+	Closing bool `protobuf:"varint,41,opt,name=closing,proto3" json:"closing,omitempty"`
+	// Set from cluster version 5 on.
+	HistoryShift  uint32 `protobuf:"varint,60,opt,name=history_shift,json=historyShift,proto3" json:"history_shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *Log) GetClosing() bool {
 	return false
 }
 
+func (x *Log) GetHistoryShift() uint32 {
+	if x != nil {
+		return x.HistoryShift
+	}
+	return 0
+}
+
 type Origin struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreUrl        string                 `protobuf:"bytes,1,opt,name=store_url,json=storeUrl,proto3" json:"store_url,omitempty"`
@@ -952,6 +961,8 @@ type Recovery struct {
 	ResumeOffset uint64 `protobuf:"varint,8,opt,name=resume_offset,json=resumeOffset,proto3" json:"resume_offset,omitempty"`
 	// Set from cluster version 4 on, if the survivor lacked the first records of the log.
 	LostPrefixEnd uint64 `protobuf:"varint,9,opt,name=lost_prefix_end,json=lostPrefixEnd,proto3" json:"lost_prefix_end,omitempty"`
+	// Set from cluster version 5 on, for a restore.
+	HistoryShift  uint32 `protobuf:"varint,60,opt,name=history_shift,json=historyShift,proto3" json:"history_shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1056,13 @@ func (x *Recovery) GetResumeOffset() uint64 {
 func (x *Recovery) GetLostPrefixEnd() uint64 {
 	if x != nil {
 		return x.LostPrefixEnd
+	}
+	return 0
+}
+
+func (x *Recovery) GetHistoryShift() uint32 {
+	if x != nil {
+		return x.HistoryShift
 	}
 	return 0
 }
@@ -1174,6 +1192,10 @@ type DeletedName struct {
 	// XXH3-64 of the name.
 	Hash        uint64 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	FirstOffset uint64 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// These three are set from cluster version 5 on.
+	LowestOffset uint64 `protobuf:"varint,3,opt,name=lowest_offset,json=lowestOffset,proto3" json:"lowest_offset,omitempty"`
+	SourceHash   uint64 `protobuf:"fixed64,4,opt,name=source_hash,json=sourceHash,proto3" json:"source_hash,omitempty"`
+	NextHistory  uint32 `protobuf:"varint,5,opt,name=next_history,json=nextHistory,proto3" json:"next_history,omitempty"`
 	// The last deleted log of the name. From cluster version 5.
 	LogId         uint64 `protobuf:"varint,30,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1220,6 +1242,27 @@ func (x *DeletedName) GetHash() uint64 {
 func (x *DeletedName) GetFirstOffset() uint64 {
 	if x != nil {
 		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *DeletedName) GetLowestOffset() uint64 {
+	if x != nil {
+		return x.LowestOffset
+	}
+	return 0
+}
+
+func (x *DeletedName) GetSourceHash() uint64 {
+	if x != nil {
+		return x.SourceHash
+	}
+	return 0
+}
+
+func (x *DeletedName) GetNextHistory() uint32 {
+	if x != nil {
+		return x.NextHistory
 	}
 	return 0
 }
@@ -1423,7 +1466,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xb9\b\n" +
+	" \x01(\tR\fkafkaAddress\"\xde\b\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1460,7 +1503,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0edefers_history\x18\x16 \x01(\bR\rdefersHistory\x12&\n" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
-	"\aclosing\x18) \x01(\bR\aclosing\"\xec\x03\n" +
+	"\aclosing\x18) \x01(\bR\aclosing\x12#\n" +
+	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\"\xec\x03\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +
@@ -1483,7 +1527,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"needsTails\x12/\n" +
 	"\x06parent\x18\r \x01(\v2\x17.weir.catalog.v1.OriginR\x06parent\x12\x1e\n" +
 	"\vhas_to_time\x18\x1e \x01(\bR\thasToTime\x12!\n" +
-	"\ffirst_offset\x18\x1f \x01(\x04R\vfirstOffset\"\xb4\x02\n" +
+	"\ffirst_offset\x18\x1f \x01(\x04R\vfirstOffset\"\xd9\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
@@ -1493,7 +1537,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12+\n" +
 	"\x11settings_checksum\x18\a \x01(\rR\x10settingsChecksum\x12#\n" +
 	"\rresume_offset\x18\b \x01(\x04R\fresumeOffset\x12&\n" +
-	"\x0flost_prefix_end\x18\t \x01(\x04R\rlostPrefixEnd\"/\n" +
+	"\x0flost_prefix_end\x18\t \x01(\x04R\rlostPrefixEnd\x12#\n" +
+	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xb0\x01\n" +
@@ -1501,10 +1546,14 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\frecent_names\x18\x01 \x03(\v2\x1c.weir.catalog.v1.DeletedNameR\vrecentNames\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\fR\x06filter\x12#\n" +
 	"\rfilter_offset\x18\x03 \x01(\x04R\ffilterOffset\x12#\n" +
-	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"[\n" +
+	"\rcommon_offset\x18\x04 \x01(\x04R\fcommonOffset\"\xc4\x01\n" +
 	"\vDeletedName\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
-	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x15\n" +
+	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12#\n" +
+	"\rlowest_offset\x18\x03 \x01(\x04R\flowestOffset\x12\x1f\n" +
+	"\vsource_hash\x18\x04 \x01(\x06R\n" +
+	"sourceHash\x12!\n" +
+	"\fnext_history\x18\x05 \x01(\rR\vnextHistory\x12\x15\n" +
 	"\x06log_id\x18\x1e \x01(\x04R\x05logId\"\xa4\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

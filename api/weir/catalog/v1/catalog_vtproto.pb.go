@@ -548,6 +548,13 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HistoryShift != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryShift))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsTrimmed {
 		i--
 		if m.IsTrimmed {
@@ -1008,6 +1015,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryShift != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryShift))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LostPrefixEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPrefixEnd))
 		i--
@@ -1219,6 +1233,22 @@ func (m *DeletedName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.NextHistory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextHistory))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.SourceHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceHash))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.LowestOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestOffset))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.FirstOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOffset))
@@ -1686,6 +1716,9 @@ func (m *Log) SizeVT() (n int) {
 	if m.IsTrimmed {
 		n += 3
 	}
+	if m.HistoryShift != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryShift))
+	}
 	if m.IsProtected {
 		n += 3
 	}
@@ -1792,6 +1825,9 @@ func (m *Recovery) SizeVT() (n int) {
 	if m.LostPrefixEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostPrefixEnd))
 	}
+	if m.HistoryShift != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryShift))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1850,6 +1886,15 @@ func (m *DeletedName) SizeVT() (n int) {
 	}
 	if m.FirstOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstOffset))
+	}
+	if m.LowestOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestOffset))
+	}
+	if m.SourceHash != 0 {
+		n += 9
+	}
+	if m.NextHistory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextHistory))
 	}
 	if m.LogId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogId))
@@ -4332,6 +4377,25 @@ func (m *Log) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTrimmed = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryShift", wireType)
+			}
+			m.HistoryShift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryShift |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsProtected", wireType)
@@ -5069,6 +5133,25 @@ func (m *Recovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryShift", wireType)
+			}
+			m.HistoryShift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryShift |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5428,6 +5511,54 @@ func (m *DeletedName) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestOffset", wireType)
+			}
+			m.LowestOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceHash", wireType)
+			}
+			m.SourceHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHistory", wireType)
+			}
+			m.NextHistory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextHistory |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8288,6 +8419,25 @@ func (m *Log) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTrimmed = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryShift", wireType)
+			}
+			m.HistoryShift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryShift |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsProtected", wireType)
@@ -9033,6 +9183,25 @@ func (m *Recovery) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryShift", wireType)
+			}
+			m.HistoryShift = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryShift |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9393,6 +9562,54 @@ func (m *DeletedName) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestOffset", wireType)
+			}
+			m.LowestOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceHash", wireType)
+			}
+			m.SourceHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextHistory", wireType)
+			}
+			m.NextHistory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextHistory |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEpochsDistinguishMoreRecoveriesThanTheyCount(t *testing.T) {
+	const maxRecoveryCount = catalog.MaxHistoryNumber >> halfChecksumBits
 	log := &catalog.Log{}
 	var generations []uint32
 	var leaderEpochs []int32
@@ -17,7 +18,7 @@ func TestEpochsDistinguishMoreRecoveriesThanTheyCount(t *testing.T) {
 		generation := log.ComputeRecoveryGeneration()
 		leaderEpoch := EncodeLeader(log, raft.CompactTerm(count<<32|1))
 		require.NoError(t, CheckLeader(log, leaderEpoch))
-		require.Greater(t, leaderEpoch, EncodeHistory(generation))
+		require.Greater(t, leaderEpoch, EncodeHistory(log, generation))
 		require.Greater(t, EncodeLeader(log, raft.CompactTerm(count<<32|1<<20)), leaderEpoch)
 		generations = append(generations, generation)
 		leaderEpochs = append(leaderEpochs, leaderEpoch)
@@ -25,7 +26,7 @@ func TestEpochsDistinguishMoreRecoveriesThanTheyCount(t *testing.T) {
 	}
 	for index, generation := range generations {
 		require.Error(t, CheckLeader(log, leaderEpochs[index]))
-		require.Equal(t, generation, FindGeneration(log, EncodeHistory(generation)))
+		require.Equal(t, generation, FindGeneration(log, EncodeHistory(log, generation)))
 		require.Equal(t, generation, FindGeneration(log, leaderEpochs[index]))
 	}
 }

@@ -38,6 +38,8 @@ type partitionCursor struct {
 	// fencingToken is 0, which is never current, until the log's leader has refused an update.
 	fencingToken uint64
 	isUpdated    bool
+	// isWithoutLog means that the topic counts the partition, whose log is deleted or not restored yet.
+	isWithoutLog bool
 	err          error
 }
 
@@ -59,8 +61,10 @@ func (a topicAccess) findCursor(partition int32) *partitionCursor {
 	switch {
 	case a.err != nil:
 		return &partitionCursor{err: a.err}
-	case partition < 0 || int(partition) >= len(a.logs) || a.logs[partition] == nil:
+	case partition < 0 || int(partition) >= len(a.logs):
 		return &partitionCursor{err: kerr.UnknownTopicOrPartition}
+	case a.logs[partition] == nil:
+		return &partitionCursor{err: kerr.UnknownTopicOrPartition, isWithoutLog: true}
 	}
 	return &partitionCursor{log: a.logs[partition]}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -45,15 +46,14 @@ func (s *Service) OffsetCommit(
 			cursor := access.findCursor(partition.Partition)
 			cursor.offset = new(uint64(partition.Offset))
 			if cursor.err == nil {
-				cursor.recoveryGeneration, cursor.err = findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
-			}
-			if cursor.err == nil {
 				cursor.metadata, cursor.err = s.convertMetadata(partition.Metadata)
 			}
 			if cursor.err == nil && cursor.log.IsFormerOffset(*cursor.offset) {
 				// Fetch continues such a consumer at offset 0. A refusal would fail its commits until the log has a record.
 				*cursor.offset = 0
-				cursor.recoveryGeneration = 0
+			} else if cursor.err == nil {
+				// The log's leader checks the generation, so an outdated catalog lets no offset of a replaced history pass.
+				cursor.recoveryGeneration, cursor.err = epoch.FindCommittedGeneration(cursor.log, *cursor.offset, partition.LeaderEpoch)
 			}
 			if partition.Offset == earliestOffset {
 				earliestCursors = append(earliestCursors, cursor)
@@ -134,12 +134,6 @@ func moveStoredOffsetToFront(topics []kmsg.OffsetCommitResponseTopic) {
 	}
 }
 
-// findRecoveryGeneration returns the generation of a committed offset. The log's leader checks it, so an outdated
-// catalog lets no offset of a replaced history pass.
-func findRecoveryGeneration(log *catalog.Log, offsetEpoch int32) (uint32, error) {
-	return epoch.FindGeneration(log, offsetEpoch), epoch.CheckPresence(log, offsetEpoch)
-}
-
 // OffsetFetch reads the cursors of one group, so it serves the versions up to 7.
 func (s *Service) OffsetFetch(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
@@ -159,6 +153,9 @@ func (s *Service) OffsetFetch(
 			cursors = s.findCursors(client, catalog.RightRead, topics)
 			groupErr = s.fetchCursorsWithMetadata(ctx, request.Group, cursors, &reservation)
 		}
+	}
+	if groupErr == nil && request.Topics != nil {
+		groupErr = s.checkAbsentPartitions(topics, cursors, listedTopics)
 	}
 	if groupErr == nil {
 		groupErr = s.adoptCursors(client, request.Group, topics, cursors, listedTopics)
@@ -184,6 +181,28 @@ func (s *Service) OffsetFetch(
 		}
 	}
 	return response
+}
+
+// errAbsentPartition makes a client repeat its request.
+var errAbsentPartition = fmt.Errorf("the partition's log, which has the group's offset, may yet be restored: %w", kerr.CoordinatorLoadInProgress)
+
+// checkAbsentPartitions fails if one of cursors is in a log that an undelete or a restore can bring back. A consumer would keep
+// "no offset" until then, and skip to the end of that log.
+func (s *Service) checkAbsentPartitions(topics []kmsg.OffsetFetchRequestTopic, cursors []*partitionCursor, listedTopics []string) error {
+	hasBackup := s.config.Cluster.Catalog().ObjectStore != ""
+	for _, topic := range topics {
+		for index, partition := range topic.Partitions {
+			if !isUnknownPartition(cursors[index]) || partition < 0 {
+				continue
+			}
+			_, isListed := slices.BinarySearch(listedTopics, topic.Topic)
+			if cursors[index].isWithoutLog || (isListed && hasBackup) {
+				return errAbsentPartition
+			}
+		}
+		cursors = cursors[len(topic.Partitions):]
+	}
+	return nil
 }
 
 // adoptCursors makes the group's listing and deletion cover the cursors of topics that exist outside listedTopics. Only the
@@ -287,9 +306,9 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 	}
 	if err == nil && cursor.offset != nil {
 		// The start of a gap may be below the partition's earliest offset, which makes Sarama skip to the end.
-		result.Offset = int64(max(*cursor.offset, cursor.gapEndOffset))
+		result.Offset = int64(max(*cursor.offset, cursor.gapEndOffset, cursor.log.FirstOffset))
 		result.Metadata = &cursor.metadata
-		result.LeaderEpoch = epoch.EncodeHistory(cursor.recoveryGeneration)
+		result.LeaderEpoch = epoch.EncodeHistory(cursor.log, cursor.recoveryGeneration)
 	}
 	return result
 }
