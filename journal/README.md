@@ -43,6 +43,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Continuous backup, restore and tiering](backup.md)
 - [Frames that wait for their upload](backup-lag.md)
 - [Evicting uploaded history, and reading it from objects](tiering.md)
+- [Holding dropped stores until their other copies are proven](held-stores.md)
 - [Restore in place](restore-in-place.md)
 - [Undelete](undelete.md)
 
@@ -206,6 +207,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [commands-2: a recovery on a full disk kept throttling the writers](bug-commands-2-throttle-on-a-full-disk.md)
 - [commands-3: `weir verify NAME` called an existing log absent](bug-commands-3-verify-absent-log.md)
 - [commands-4: `weir bench` needed the catalog's leader with some flags](bug-commands-4-bench-without-catalog.md)
+- [confirm-1, scale-4: a needed replica or a move waited for the object store](bug-confirm-1-waits-for-the-store.md)
+- [confirm-4: replacements left old records in the object store alone](bug-confirm-4-store-only-copies.md)
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
@@ -372,6 +375,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [removals-4: a log that is created before its restored nodes start waits for an operator (open)](bug-removals-4-creation-before-a-restore.md)
 - [removals-5: another directory of a survivor's node joined the recovered log](bug-removals-5-later-directory.md)
 - [removals-6: a stopped node of v0.2.0 is removed without the wait for its archives](bug-removals-6-unreported-archives.md)
+- [replicas-1: a damaged replica was deleted while another voter lacked its records](bug-replicas-1-early-renewal.md)
+- [replicas-9: a tail deleted the intact segments of an inherited store](bug-replicas-9-inherited-segments.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
 - [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
 - [restores-1, restores-4, restores-6: the carry-over was skipped, blocked a recovery, or undid a later change](bug-restores-1-carry-over.md)
@@ -447,6 +452,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [trims-1, trims-2, trims-5: a recovered catalog takes effect before its carry-over](bug-trims-1-pending-carry-over.md)
 - [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
+- [unchecked-drop, inherited-drop: stores were deleted without a check of their objects](bug-unchecked-drop.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
 - [unknown-producer: an idempotent librdkafka producer stops after a failover](bug-unknown-producer-librdkafka.md)
 - [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (partly open)](bug-unlisted-cursor-group-deletion.md)

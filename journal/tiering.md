@@ -252,6 +252,8 @@ With 256,000 on a tmpfs they took 1.98 s and 5.15 s, so that run failed its limi
 
 ## What remains
 
+unchecked-drop and moves-need-store were fixed later: see [held-stores.md](held-stores.md).
+
 | Bug | Why it is open |
 |---|---|
 | silent-original | A recovered copy cannot tell an original that has been stopped for a window from a lost one. Keeping that history for good would break the promise that deleted records leave the store |

@@ -138,7 +138,11 @@ func (s *Service) evictFirstSegments(
 
 // checkIdentity fails unless the node's URL still reaches the store that the catalog records.
 func (s *Service) checkIdentity(ctx context.Context) error {
-	identity, err := objectstore.ReadIdentity(ctx, *s.store.Load())
+	objects := s.store.Load()
+	if objects == nil {
+		return errNoObjectStore
+	}
+	identity, err := objectstore.ReadIdentity(ctx, *objects)
 	if state := s.member.Catalog(); errors.Is(err, objectstore.ErrNotFound) {
 		return s.newWrongStoreError("no identity", state)
 	} else if err == nil && identity.String() != state.ObjectStore {

@@ -1,7 +1,7 @@
 package backup
 
-// Besides an eviction, two events remove local frames that no other replica may have: the end of a move whose new replica has fetched
-// no uploaded history, and a snapshot that begins after them. This file first reads them back from their objects (H4).
+// This file deletes the stores that the node holds after their replica has dropped them. Each retained frame must first be on the
+// disk of every other voter, or in an object that this node has read back (H3, H4). See journal/held-stores.md.
 
 import (
 	"cmp"
@@ -10,173 +10,234 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
+	"time"
 
-	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
+	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// retiringTable has the node's replicas that a move will remove.
-type retiringTable struct {
-	mutex sync.Mutex
-	// logs is the selection from catalog.
-	catalog *catalog.State
-	logs    []ids.LogID
-	// checkedBytes has the stream byte up to which each of them has read its objects.
-	checkedBytes map[retiringReplica]uint64
+const (
+	// releaseBatchCount stores share one call to each voter's node.
+	releaseBatchCount = 256
+	// releaseTurnTime is how long one store reads its objects before the others have their turn.
+	releaseTurnTime = 2 * time.Second
+	// maxReleaseDelay bounds the interval of the queries for a store without a proof.
+	maxReleaseDelay = 5 * time.Second
+)
+
+// heldStore is the progress of one store's proof.
+type heldStore struct {
+	*engine.HeldStore
+	// checkedByte is how far the objects have been read back. minOffset identifies their history, because each has objects of its own.
+	checkedByte, minOffset uint64
+	retryTime              time.Time
+	retryDelay             time.Duration
+	err                    error
 }
 
-// retiringReplica includes the catalog.Log.MinOffset that identifies the history, because each history has objects of its own.
-type retiringReplica struct {
-	log       ids.LogID
-	replica   ids.ReplicaID
-	minOffset uint64
+func (h *heldStore) getEnd() store.Position { return h.Extents[len(h.Extents)-1].End }
+
+// copyEvidence sums up what the voters of a log say about one held store.
+type copyEvidence struct {
+	// commonStart is the position from which every other voter has the store's frames on its disk.
+	commonStart              store.Position
+	firstOffset              uint64
+	uploads                  []sequencer.UploadedHistory
+	isDiverged, isIncomplete bool
 }
 
-// ListUncheckedLogs implements node.ObjectSource.
-func (t *Tiering) ListUncheckedLogs() (logs []ids.LogID) {
-	for _, unchecked := range t.listUncheckedReplicas() {
-		logs = append(logs, unchecked.log)
-	}
-	return logs
+// releaser is the state of the job. One goroutine owns it.
+type releaser struct {
+	*Service
+	// local is the node of stores.
+	local  *node.Node
+	stores map[store.Name]*heldStore
+	// storeErr is set once the object store has failed in this round.
+	storeErr error
 }
 
-func (t *Tiering) listUncheckedReplicas() (unchecked []retiringReplica) {
-	s, local, r := t.service.Load(), t.findNode(), &t.retiring
-	if local == nil || s.stores.URL == "" {
-		return nil
+// releaseHeldStores gives each held store that is due a turn, and returns the last failure of any.
+func (r *releaser) releaseHeldStores(ctx context.Context, local *node.Node) (firstErr error) {
+	if local != r.local {
+		r.local, r.stores = local, map[store.Name]*heldStore{}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if state, self := s.member.Catalog(), s.member.NodeID(); state != r.catalog {
-		r.catalog, r.logs = state, updateLocalLogs(r.logs, r.catalog, state, self, func(log *catalog.Log) bool {
-			return mayEvict(log) && !log.HasLoan() && slices.Contains(log.Retiring, log.ReplicaOn(self))
-		})
-		maps.DeleteFunc(r.checkedBytes, func(checked retiringReplica, _ uint64) bool {
-			_, isRetiring := slices.BinarySearch(r.logs, checked.log)
-			return !isRetiring
-		})
-	}
-	for _, log := range r.logs {
-		entry := r.catalog.Log(log)
-		retiring := retiringReplica{log: log, replica: entry.ReplicaOn(s.member.NodeID()), minOffset: entry.MinOffset()}
-		history, err := local.GetLocalHistory(log)
-		if err == nil && history.CountUploadedBytes() > 0 && r.checkedBytes[retiring] < history.UploadedByte {
-			unchecked = append(unchecked, retiring)
-		}
-	}
-	return unchecked
-}
-
-// checkRetiringReplicas lets the moves end that wait for this node.
-func (s *Service) checkRetiringReplicas(ctx context.Context, _ *bucket.Bucket) (logErr error) {
-	local, r := s.member.Node(), &s.tiering.retiring
-	if local == nil {
-		return nil
-	}
-	for _, retiring := range s.tiering.listUncheckedReplicas() {
-		log := retiring.log
-		locations, err := s.listOwnLocations(ctx, local, log)
-		r.mutex.Lock()
-		checkedByte := r.checkedBytes[retiring]
-		r.mutex.Unlock()
-		if err == nil {
-			checkedByte, err = s.secureStoredFrames(ctx, local, log, locations, checkedByte)
-		}
-		// The origin of a restored log has the frames after those of its own objects.
-		if history, historyErr := local.GetLocalHistory(log); err == nil && historyErr == nil && s.readsOrigin(ctx, local, log) {
-			checkedByte = max(checkedByte, history.UploadedByte)
-		}
-		r.mutex.Lock()
-		r.checkedBytes[retiring] = checkedByte
-		r.mutex.Unlock()
-		logErr = cmp.Or(logErr, wrapReadError(log, err))
-	}
-	return logErr
-}
-
-// readsOrigin reports whether the replica of log still counts the objects of the source of its restore.
-func (s *Service) readsOrigin(ctx context.Context, local *node.Node, log ids.LogID) bool {
-	histories, _, _ := listUploadedHistories(ctx, local, log) // The next round repeats a failure.
-	return len(histories) > 0 && isOrigin(s.member.Catalog().Log(log), histories[len(histories)-1])
-}
-
-// skipCheck is the progress of an interrupted SecureSkippedFrames.
-type skipCheck struct {
-	// history and storeEnd are those of the replica. Only its next attempt to leave that state continues at checkedByte.
-	history     bucket.History
-	storeEnd    store.Position
-	checkedByte uint64
-}
-
-// SecureSkippedFrames implements node.ObjectSource.
-func (t *Tiering) SecureSkippedFrames(ctx context.Context, log ids.LogID, snapshot checkpoint.Checkpoint) error {
-	s, local := t.service.Load(), t.findNode()
-	if local == nil || !t.MayEvict(log) {
-		return nil
-	}
-	history, err := local.GetLocalHistory(log)
-	if err != nil || history.Extent.Start == history.Extent.End {
-		return err
-	}
-	source, err := apply.DecodeState(snapshot)
-	if err != nil || source.Extent.Start.Byte <= history.Extent.End.Byte || source.GetFirstOffset() >= history.Extent.End.Offset {
-		return err
-	}
-	// The frames of another history must not replace an object. A forced recovery has archived those that it has dropped.
-	own, err := captureLog(local, log)
-	if own == nil || own.history != (bucket.History{Generation: raft.GetTermGeneration(source.Term), Nonce: source.Sequencer.HistoryNonce()}) {
-		return err
-	}
-	locations, err := s.locateOwnHistories(ctx, log, source.Sequencer.ListUploadedHistories(), source.GetFirstOffset())
-	if err == nil {
-		cached, _ := t.skipChecks.Load(log)
-		check, _ := cached.(skipCheck)
-		if check.history != own.history || check.storeEnd != history.Extent.End {
-			check = skipCheck{history: own.history, storeEnd: history.Extent.End}
-		}
-		check.checkedByte, err = s.secureStoredFrames(ctx, local, log, locations, check.checkedByte)
-		t.skipChecks.Store(log, check)
-	}
-	if err != nil {
-		//nolint:errorlint // The cause describes an object, and the caller would take it for damage of the imported frames.
-		return fmt.Errorf("the snapshot lacks the records before offset %d, so this replica first checks its own in the object store: %v",
-			source.Extent.Start.Offset, err)
-	}
-	t.skipChecks.Delete(log)
-	return nil
-}
-
-// secureStoredFrames is secureRange for the retained local frames of log from checkedByte to the end of locations. It returns how far
-// it has come, and passes the segments that the replica cannot read itself.
-func (s *Service) secureStoredFrames(
-	ctx context.Context, local *node.Node, log ids.LogID, locations []objectsource.Location, checkedByte uint64,
-) (uint64, error) {
-	history, err := local.GetLocalHistory(log)
-	if err != nil || len(locations) == 0 {
-		return checkedByte, err
-	} else if err := s.checkIdentity(ctx); err != nil {
-		return checkedByte, err
-	}
-	endByte := min(findUploadedByte(locations), history.Extent.End.Byte)
-	for _, stored := range history.Extent.Subtract(history.Missing) {
-		for checkedByte = max(checkedByte, min(stored.Start.Byte, endByte)); checkedByte < min(stored.End.Byte, endByte); {
-			extent, err := findRetainedExtent(local, log, locations[0].FirstOffset, checkedByte, endByte)
+	r.storeErr = nil
+	for _, name := range local.ListHeldStores() {
+		if r.member.Catalog().IsLogDeleted(name.Log) {
+			r.removeStore(name)
+		} else if r.stores[name] == nil {
+			opened, err := local.OpenHeldStore(name)
 			if err == nil {
-				err = s.secureRange(ctx, local, locations, extent)
+				r.stores[name] = &heldStore{HeldStore: opened}
+			}
+			firstErr = cmp.Or(firstErr, wrapReadError(name.Log, err))
+		}
+	}
+	due := slices.DeleteFunc(slices.SortedFunc(maps.Values(r.stores), compareHeldStores), func(held *heldStore) bool {
+		return time.Now().Before(held.retryTime)
+	})
+	for batch := range slices.Chunk(due, releaseBatchCount) {
+		r.releaseBatch(ctx, batch)
+	}
+	for _, held := range slices.SortedFunc(maps.Values(r.stores), compareHeldStores) {
+		firstErr = cmp.Or(firstErr, wrapReadError(held.Name.Log, held.err))
+	}
+	return firstErr
+}
+
+func compareHeldStores(a, b *heldStore) int {
+	return cmp.Or(cmp.Compare(a.Name.Log, b.Name.Log), cmp.Compare(a.Name.Generation, b.Name.Generation))
+}
+
+func (r *releaser) releaseBatch(ctx context.Context, batch []*heldStore) {
+	state := r.member.Catalog()
+	var listed []*heldStore
+	var queries []cluster.CopyQuery
+	for _, held := range batch {
+		if len(held.Extents) == 0 {
+			r.removeStore(held.Name)
+		} else if log := state.Log(held.Name.Log); log != nil {
+			listed = append(listed, held)
+			for _, voter := range log.Voters {
+				queries = append(queries, cluster.CopyQuery{Log: log.ID, Replica: voter, End: held.getEnd()})
+			}
+		}
+	}
+	answers, newest := r.member.DescribeCopies(ctx, queries), r.member.Catalog()
+	for _, held := range listed {
+		log := state.Log(held.Name.Log)
+		if ctx.Err() != nil || newest.CountRecoveries(log.ID) != len(log.Recoveries) {
+			continue
+		}
+		checkedByte := held.checkedByte
+		isProven, err := r.proveCopies(ctx, log, held, r.collectEvidence(log, held, answers))
+		held.err = err
+		held.retryDelay = min(2*held.retryDelay+pollInterval, maxReleaseDelay)
+		if isProven {
+			r.removeStore(held.Name)
+		} else if held.checkedByte == checkedByte {
+			held.retryTime = time.Now().Add(held.retryDelay)
+		}
+	}
+}
+
+// removeStore forgets the store even after a failure. The next start finds the remaining files.
+func (r *releaser) removeStore(name store.Name) {
+	delete(r.stores, name)
+	if err := r.local.RemoveHeldStore(name); err != nil {
+		r.logger.Warn("cannot remove obsolete segments", "log", name.Log, "error", err)
+	}
+}
+
+func (r *releaser) collectEvidence(log *catalog.Log, held *heldStore, answers map[cluster.CopyQuery]node.CopyDescription) (evidence copyEvidence) {
+	for _, voter := range log.Voters {
+		answer, hasAnswer := answers[cluster.CopyQuery{Log: log.ID, Replica: voter, End: held.getEnd()}]
+		if !hasAnswer {
+			answer.Start = held.getEnd()
+		}
+		// The node's own replica may need the space for its copy.
+		if voter.Node() != r.member.NodeID() || len(log.Voters) == 1 {
+			evidence.isIncomplete = evidence.isIncomplete || !hasAnswer
+			if answer.Start.Byte > evidence.commonStart.Byte {
+				evidence.commonStart = answer.Start
+			}
+		}
+		evidence.isDiverged = evidence.isDiverged || answer.IsDiverged
+		evidence.firstOffset = max(evidence.firstOffset, answer.FirstOffset)
+		if findHistoriesEnd(answer.Uploads) > findHistoriesEnd(evidence.uploads) {
+			evidence.uploads = answer.Uploads
+		}
+	}
+	return evidence
+}
+
+func findHistoriesEnd(histories []sequencer.UploadedHistory) (endByte uint64) {
+	for _, history := range histories {
+		if !history.IsOrigin {
+			endByte = max(endByte, history.EndByte)
+		}
+	}
+	return endByte
+}
+
+// mayBeLost reports whether a forced recovery of log may have given up records of a store that ends at endOffset.
+func mayBeLost(log *catalog.Log, endOffset uint64) bool {
+	return len(log.Recoveries) > 0 && slices.Min(log.ListRecoveryOffsets()) < endOffset && endOffset <= log.MinOffset()
+}
+
+// proveCopies reports whether held may be removed. It returns no error while it only waits for a voter or an upload.
+func (r *releaser) proveCopies(ctx context.Context, log *catalog.Log, held *heldStore, evidence copyEvidence) (isProven bool, err error) {
+	end := evidence.commonStart
+	if end.Byte <= held.Extents[0].Start.Byte {
+		return true, nil
+	}
+	// Such frames must not replace an object, and a first offset beyond them proves no trim.
+	if evidence.isDiverged || mayBeLost(log, held.getEnd().Offset) {
+		if evidence.isIncomplete {
+			return false, nil
+		}
+		err := r.local.ArchiveHeldStore(held.HeldStore, log.Name)
+		return err == nil, err
+	}
+	if end.Offset <= evidence.firstOffset {
+		return true, nil
+	} else if findHistoriesEnd(evidence.uploads) < end.Byte {
+		return false, nil
+	}
+	if held.minOffset != log.MinOffset() {
+		held.checkedByte, held.minOffset = 0, log.MinOffset()
+	}
+	if held.checkedByte < end.Byte {
+		err = r.storeErr
+		if err == nil {
+			err = r.checkObjects(ctx, held, evidence)
+		}
+		if errors.Is(err, objectstore.ErrUnknown) || errors.Is(err, objectstore.ErrWrongStore) {
+			r.storeErr = err
+		}
+	}
+	return held.checkedByte >= end.Byte, err
+}
+
+// checkObjects advances held.checkedByte towards evidence.commonStart, and replaces the objects that are lost or damaged.
+func (r *releaser) checkObjects(ctx context.Context, held *heldStore, evidence copyEvidence) error {
+	locations, err := r.locateOwnHistories(ctx, held.Name.Log, evidence.uploads, evidence.firstOffset)
+	if err != nil {
+		return err
+	} else if findUploadedByte(locations) < evidence.commonStart.Byte {
+		return fmt.Errorf("the cluster's own objects do not reach offset %d yet", evidence.commonStart.Offset)
+	} else if err := r.checkIdentity(ctx); err != nil {
+		return err
+	}
+	return held.ReadFrames(func(frames engine.HeldFrames) error {
+		return r.checkFrames(ctx, frames, held, locations, evidence.commonStart.Byte)
+	})
+}
+
+// checkFrames passes a segment that is unreadable both here and in its object.
+func (r *releaser) checkFrames(ctx context.Context, frames frameSource, held *heldStore, locations []objectsource.Location, endByte uint64) error {
+	deadline := time.Now().Add(releaseTurnTime)
+	for _, stored := range held.Extents {
+		for fromByte := max(held.checkedByte, stored.Start.Byte); fromByte < min(stored.End.Byte, endByte); fromByte = held.checkedByte {
+			if time.Now().After(deadline) {
+				return nil
+			}
+			extent, err := findRetainedExtent(frames, held.Name.Log, locations[0].FirstOffset, fromByte, min(stored.End.Byte, endByte))
+			if err == nil {
+				err = r.secureRange(ctx, frames, locations, extent)
 			}
 			if err != nil && !errors.Is(err, errUnreadableFrames) {
-				return checkedByte, err
+				return err
 			}
-			checkedByte = extent.End.Byte
+			held.checkedByte = extent.End.Byte
 		}
 	}
-	return max(checkedByte, endByte), nil
+	held.checkedByte = endByte
+	return nil
 }

@@ -21,9 +21,18 @@ import (
 // errUnreadableFrames means that the replica cannot replace an object, because its own frames are damaged.
 var errUnreadableFrames = errors.New("the local frames are unreadable too")
 
+// frameExporter is node.Node.ExportFrames, or its equivalent for other copies.
+type frameExporter func(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+
+// frameSource is a node's replicas, or one of its held stores.
+type frameSource interface {
+	FindRetainedSegment(log ids.LogID, firstOffset, streamByte uint64) (store.Extent, error)
+	ExportFrames(ctx context.Context, log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+}
+
 // findRetainedExtent returns the frames from firstOffset on, and before endByte, of the local segment of log that has streamByte. If
 // there are none, the result is empty at the end of that segment.
-func findRetainedExtent(local *node.Node, log ids.LogID, firstOffset, streamByte, endByte uint64) (store.Extent, error) {
+func findRetainedExtent(local frameSource, log ids.LogID, firstOffset, streamByte, endByte uint64) (store.Extent, error) {
 	extent, err := local.FindRetainedSegment(log, firstOffset, streamByte)
 	if extent.End.Byte > endByte {
 		extent.End = store.Position{Byte: endByte}
@@ -33,7 +42,7 @@ func findRetainedExtent(local *node.Node, log ids.LogID, firstOffset, streamByte
 
 // secureRange returns nil once the node has read the local frames of extent from the objects of locations. It uploads those again
 // whose objects are lost or damaged.
-func (s *Service) secureRange(ctx context.Context, local *node.Node, locations []objectsource.Location, extent store.Extent) error {
+func (s *Service) secureRange(ctx context.Context, local frameSource, locations []objectsource.Location, extent store.Extent) error {
 	for wasUploaded := false; ; wasUploaded = true {
 		reached, err := s.tiering.CheckFrames(ctx, locations, extent)
 		if !objectsource.IsLoss(err) || errors.Is(err, objectstore.ErrUnknown) || (wasUploaded && reached == extent.Start) {
@@ -44,22 +53,22 @@ func (s *Service) secureRange(ctx context.Context, local *node.Node, locations [
 		}
 		extent.Start = reached
 		s.logger.Warn("uploading records again whose object is lost or damaged", "log", locations[0].Log, "offset", reached.Offset, "error", err)
-		if err := s.uploadAgain(ctx, local, locations, reached, extent.End.Byte); err != nil {
+		if err := s.uploadAgain(ctx, local.ExportFrames, locations, reached, extent.End.Byte); err != nil {
 			return err
 		}
 	}
 }
 
-// uploadAgain puts local frames from position from on, up to the frame boundary endByte, into one segment object without a
+// uploadAgain puts the frames of export from position from on, up to the frame boundary endByte, into one segment object without a
 // checkpoint. That joins the history of the first of locations that should have them.
 func (s *Service) uploadAgain(
-	ctx context.Context, local *node.Node, locations []objectsource.Location, from store.Position, endByte uint64,
+	ctx context.Context, export frameExporter, locations []objectsource.Location, from store.Position, endByte uint64,
 ) error {
 	location := locations[slices.IndexFunc(locations, func(l objectsource.Location) bool { return from.Byte < l.EndByte })]
 	endByte = min(endByte, location.EndByte)
-	copier, buffer, startByte := s.newFrameCopier(local), make([]byte, bucket.ChunkBytes), from.Byte
+	copier, buffer, startByte := s.newFrameCopier(s.member.Node()), make([]byte, bucket.ChunkBytes), from.Byte
 	for from.Byte < endByte && !copier.isFull() {
-		chunk, err := local.ExportFrames(ctx, location.Log, from, buffer)
+		chunk, err := export(ctx, location.Log, from, buffer)
 		if err == nil && (chunk.Start != from || chunk.End == from) {
 			err = fmt.Errorf("%w: the replica has no frame at offset %d", store.ErrNotLocal, from.Offset)
 		}

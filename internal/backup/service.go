@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -75,6 +76,8 @@ func (s *Service) Run(ctx context.Context) {
 	jobs.Go(func() { (&restorer{Service: s}).restoreReplicas(ctx) })
 	jobs.Go(func() { s.sampleStatus(ctx) })
 	jobs.Go(func() { s.finishClosingLogs(ctx) })
+	jobs.Go(func() { s.repeatLocalJob(ctx, jobRelease, pollInterval, (&releaser{Service: s}).releaseHeldStores) })
+	jobs.Go(func() { s.repeatLocalJob(ctx, jobRefill, refillInterval, s.refillHistory) })
 	if s.stores.URL == "" {
 		jobs.Go(func() { s.watchOtherNodes(ctx) })
 	} else {
@@ -88,7 +91,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
 		jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
-		jobs.Go(func() { s.repeatJob(ctx, jobRetirement, pollInterval, s.checkRetiringReplicas) })
+		jobs.Go(func() { s.repeatJob(ctx, jobEvictedAudit, tailInterval, s.newEvictedAudit()) })
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}
@@ -109,6 +112,15 @@ func (s *Service) connectNode(ctx context.Context) {
 			if s.stores.URL != "" {
 				local.KeepFrames(s.requestTails)
 			}
+		}
+	}
+}
+
+// repeatLocalJob is repeatJob for a job that also makes progress without the store.
+func (s *Service) repeatLocalJob(ctx context.Context, kind job, interval time.Duration, run func(context.Context, *node.Node) error) {
+	for timer.Wait(ctx, interval) {
+		if local := s.member.Node(); local != nil {
+			s.failures.recordResult(ctx, kind, run(ctx, local))
 		}
 	}
 }

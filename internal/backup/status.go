@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -29,7 +30,9 @@ const (
 	jobAudit
 	jobRepair
 	jobArchives
-	jobRetirement
+	jobEvictedAudit
+	jobRelease
+	jobRefill
 	jobEviction
 	jobCollection
 	jobRestore
@@ -39,7 +42,8 @@ const (
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
 	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object",
-	"find the tail objects of damaged records", "copy evicted records to an archive", "check the objects of a replica that moves away",
+	"find the tail objects of damaged records", "copy evicted records to an archive",
+	"read the objects of evicted records", "find other copies of a dropped replica's records", "fetch uploaded history",
 	"evict uploaded records", "delete old objects", "restore a replica",
 }
 
@@ -140,11 +144,16 @@ func (s *Service) sampleStatus(ctx context.Context) {
 
 // GetRecentStatus is GetStatus without a wait for the disk. It returns nil if the node has nothing to report.
 func (s *Service) GetRecentStatus() *weirv1.NodeBackupStatus {
+	// A new replica can have skipped its uploaded history since the sample, or before the first.
+	refill := s.describeRefill(s.member.Node())
 	sample := s.sample.Load()
-	if sample == nil || sample.status == nil {
+	if sample == nil && refill != "" {
+		return &weirv1.NodeBackupStatus{Node: s.member.Name(), ObjectStore: s.stores.URL, EvictionError: refill}
+	} else if sample == nil || sample.status == nil {
 		return nil
 	}
 	status := proto.CloneOf(sample.status)
+	status.EvictionError = cmp.Or(status.EvictionError, refill)
 	if status.PendingLogCount > 0 {
 		status.OldestPendingSeconds += max(time.Since(sample.time)-statusInterval, 0).Seconds()
 	}

@@ -40,14 +40,15 @@ type Tiering struct {
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
 	damagedLogs   damagedLogTable
-	retiring      retiringTable
-	// skipChecks has a skipCheck by log.
-	skipChecks sync.Map
+	// insufficientRoomBytes is a room that the next piece of a refill is known to exceed.
+	insufficientRoomBytes atomic.Uint64
+	// failedReads has, by log, the offset of an evicted record whose object a query could not use.
+	failedReads sync.Map
 }
 
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
-	t := &Tiering{policy: policy, retiring: retiringTable{checkedBytes: map[retiringReplica]uint64{}}}
+	t := &Tiering{policy: policy}
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t
 }
@@ -169,6 +170,12 @@ func (t *Tiering) MayEvict(log ids.LogID) bool {
 	return s != nil && s.member.Catalog().ObjectStore != "" && mayEvict(s.member.Catalog().Log(log))
 }
 
+// ShouldHold implements node.ObjectSource. The node starts its replicas before ConnectTiering.
+func (t *Tiering) ShouldHold(log ids.LogID) bool {
+	s := t.service.Load()
+	return s == nil || (t.MayEvict(log) && !s.member.Catalog().IsLogDeleted(log))
+}
+
 // describeEvictionFailure returns weirv1.NodeBackupStatus.EvictionError.
 func (s *Service) describeEvictionFailure(local *node.Node) string {
 	cause := s.failures.describeFirst(jobCheck, jobCheck)
@@ -176,8 +183,10 @@ func (s *Service) describeEvictionFailure(local *node.Node) string {
 		cause = errNoObjectStore.Error()
 	}
 	// A cluster that has never had a store has evicted nothing, which saves the visit of each replica.
-	if cause == "" || local == nil || s.member.Catalog().ObjectStore == "" {
+	if local == nil || s.member.Catalog().ObjectStore == "" {
 		return s.failures.describeFirst(jobAudit, jobEviction)
+	} else if cause == "" {
+		return cmp.Or(s.failures.describeFirst(jobAudit, jobEviction), s.describeRefill(local))
 	}
 	isDependent := map[ids.LogID]bool{}
 	for _, log := range s.listDependentLogs(local) {

@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/peer/transfer"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 func (n *Node) newTransferEndpoint() *transfer.Endpoint {
@@ -53,6 +54,20 @@ func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement
 // FetchHistory is fetcher.Fetcher.FillLog.
 func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
 	return n.fetcher.FillLog(ctx, log)
+}
+
+// RefillPiece is that of fetcher.Fetcher.
+func (n *Node) RefillPiece(ctx context.Context, log ids.LogID, start store.Position, sizeBytes uint64, reserveBytes func(uint64) bool) error {
+	return n.fetcher.RefillPiece(ctx, log, start, sizeBytes, reserveBytes)
+}
+
+// FetchFrames is ExportFrames for the other replicas of log. It needs no buffer.
+func (n *Node) FetchFrames(ctx context.Context, log ids.LogID, from store.Position, _ []byte) (store.Chunk, error) {
+	var nodes []ids.NodeID
+	for _, id := range n.findPlacements(log)[log].Replicas {
+		nodes = append(nodes, id.Node())
+	}
+	return n.fetcher.FetchAppliedChunk(ctx, log, nodes, from)
 }
 
 func registerFetcherMetrics(factory promauto.Factory, n *Node) {

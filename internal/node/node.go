@@ -209,6 +209,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		OnFailure:      n.reportFailure,
 		OnDamage:       n.reportDamage,
 		OnMissingRange: n.trackMissingRange,
+		ShouldHold:     n.getHoldPredicate(),
 		IsDiskBusy:     n.fills.isDiskBusy,
 		Logger:         n.config.Logger,
 	})

@@ -118,16 +118,10 @@ func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim)
 }
 
 func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	if err := s.node.secureSkippedFrames(ctx, log, checkpoint); err != nil {
-		return err
-	}
 	return s.finishInstall(log, s.Engine.Install(ctx, log, checkpoint))
 }
 
 func (s snapshotStore) InstallTail(ctx context.Context, log ids.LogID, tail engine.Tail, acknowledged engine.AcknowledgedEnd) error {
-	if err := s.node.secureSkippedFrames(ctx, log, tail.Checkpoint); err != nil {
-		return err
-	}
 	return s.finishInstall(log, s.Engine.InstallTail(ctx, log, tail, acknowledged))
 }
 

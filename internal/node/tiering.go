@@ -32,26 +32,16 @@ type ObjectSource interface {
 	FindUploadedPrefix(ctx context.Context, log ids.LogID, end store.Position) (sequencer.UploadedPrefix, error)
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
-	// SecureSkippedFrames returns nil once the objects have been shown to have the retained frames that snapshot would remove from the
-	// replica of log (H4).
-	SecureSkippedFrames(ctx context.Context, log ids.LogID, snapshot checkpoint.Checkpoint) error
-	// ListUncheckedLogs returns the logs whose retiring replica on this node has yet to check its frames in the objects (H4). It does not block.
-	ListUncheckedLogs() []ids.LogID
+	// ShouldHold reports whether a dropped store of log may have the only intact copy of uploaded records. It does not block.
+	ShouldHold(log ids.LogID) bool
 }
 
-// ListUncheckedLogs is that of ObjectSource.
-func (n *Node) ListUncheckedLogs() []ids.LogID {
+// getHoldPredicate returns engine.Options.ShouldHold, which is nil on a node without the service that removes held stores.
+func (n *Node) getHoldPredicate() func(ids.LogID) bool {
 	if n.config.Objects == nil {
 		return nil
 	}
-	return n.config.Objects.ListUncheckedLogs()
-}
-
-func (n *Node) secureSkippedFrames(ctx context.Context, log ids.LogID, snapshot checkpoint.Checkpoint) error {
-	if n.config.Objects == nil {
-		return nil
-	}
-	return n.config.Objects.SecureSkippedFrames(ctx, log, snapshot)
+	return n.config.Objects.ShouldHold
 }
 
 // GetLocalHistory is that of engine.Engine.

@@ -17,25 +17,33 @@ const gapSearchCount = 4096
 // CheckFrames reads extent from the objects of locations, and fails unless their hash chain leads from its start to its end. It
 // returns the position that it has reached. The end may have only its Byte.
 func (s *Source) CheckFrames(ctx context.Context, locations []Location, extent store.Extent) (reached store.Position, err error) {
-	for reached = extent.Start; reached.Byte < extent.End.Byte; {
-		if err := s.objectReads.Acquire(ctx, 1); err != nil {
-			return reached, err
-		}
-		err = s.useLocations(locations, func(objects stream) error {
-			chunk, err := objects.checkObject(ctx, reached, extent.End.Byte)
-			if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End && extent.End.Hash != 0 {
-				err = fmt.Errorf("%w: the objects of log_id=%d end at %+v, expected %+v", store.ErrDiverged, objects.Log, chunk.End, extent.End)
-			} else if err == nil {
-				reached = chunk.End
-			}
-			return err
-		})
-		s.objectReads.Release(1)
-		if err != nil {
-			return reached, err
-		}
+	for reached = extent.Start; reached.Byte < extent.End.Byte && err == nil; {
+		reached, err = s.checkNextObject(ctx, locations, store.Extent{Start: reached, End: extent.End})
 	}
-	return reached, nil
+	return reached, err
+}
+
+// CheckObject is CheckFrames for the frames that one object has from position from on, up to endByte.
+func (s *Source) CheckObject(ctx context.Context, locations []Location, from store.Position, endByte uint64) (store.Position, error) {
+	return s.checkNextObject(ctx, locations, store.Extent{Start: from, End: store.Position{Byte: endByte}})
+}
+
+func (s *Source) checkNextObject(ctx context.Context, locations []Location, extent store.Extent) (reached store.Position, err error) {
+	reached = extent.Start
+	if err := s.objectReads.Acquire(ctx, 1); err != nil {
+		return reached, err
+	}
+	defer s.objectReads.Release(1)
+	err = s.useLocations(locations, func(objects stream) error {
+		chunk, err := objects.checkObject(ctx, extent.Start, extent.End.Byte)
+		if err == nil && chunk.End.Byte == extent.End.Byte && chunk.End != extent.End && extent.End.Hash != 0 {
+			err = fmt.Errorf("%w: the objects of log_id=%d end at %+v, expected %+v", store.ErrDiverged, objects.Log, chunk.End, extent.End)
+		} else if err == nil {
+			reached = chunk.End
+		}
+		return err
+	})
+	return reached, err
 }
 
 // checkObject is readObject, but also gets all else that a later read of those frames needs: the object's envelope and index, and the
@@ -60,9 +68,14 @@ func (s stream) checkObject(ctx context.Context, from store.Position, endByte ui
 }
 
 // FindRetainedStart returns the start of an object that has the first retained record.
-func (s *Source) FindRetainedStart(ctx context.Context, locations []Location) (start store.Position, err error) {
+func (s *Source) FindRetainedStart(ctx context.Context, locations []Location) (store.Position, error) {
+	return s.FindObjectStart(ctx, locations, 0)
+}
+
+// FindObjectStart returns the start of an object that has the first retained record from offset on.
+func (s *Source) FindObjectStart(ctx context.Context, locations []Location, offset uint64) (start store.Position, err error) {
 	err = s.useLocations(locations, func(objects stream) error {
-		start, err = objects.findObjectStart(ctx, atOffset(objects.FirstOffset))
+		start, err = objects.findObjectStart(ctx, atOffset(max(offset, objects.FirstOffset)))
 		return err
 	})
 	return start, err

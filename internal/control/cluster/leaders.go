@@ -46,10 +46,8 @@ func (s *session) reconcileLeaders(
 	// The reconciler archives before it sets retentionCatalog, so this order of reads misses no archive.
 	examined := s.retentionCatalog.Load()
 	response.ArchivesOutdated = examined == nil || position.IsAfter(examined.Position())
-	response.HasArchives = s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
-	for _, log := range s.node.ListUncheckedLogs() {
-		response.UncheckedLogIds = append(response.UncheckedLogIds, uint64(log))
-	}
+	// A held store may have the last intact copy of a record, and is listed until its archive is.
+	response.HasArchives = len(s.node.ListHeldStores()) > 0 || s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
 	if err != nil {
 		response.NeedsCatalog = position.IsAfter(s.Catalog().Position()) && !s.canRelay()
 		return response

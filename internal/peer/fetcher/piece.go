@@ -158,14 +158,7 @@ func (f *Fetcher) fillRangeEnd(
 func (f *Fetcher) openLastPiece(
 	ctx context.Context, log ids.LogID, placement Placement, missing store.Extent, minByte uint64,
 ) (*engine.Piece, error) {
-	var start store.Position
-	err := f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) (err error) {
-		start, err = next.FindPieceStart(next.ctx, log, missing.End, minByte, f.config.PieceBytes)
-		if err == nil && start.Byte >= missing.End.Byte {
-			err = fmt.Errorf("a piece that ends at byte %d cannot start at byte %d", missing.End.Byte, start.Byte)
-		}
-		return err
-	})
+	start, err := f.findPieceStart(ctx, log, placement, missing.End, minByte, f.config.PieceBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +166,20 @@ func (f *Fetcher) openLastPiece(
 		missing.Start = start
 	}
 	return f.config.Store.OpenPiece(log, missing)
+}
+
+// findPieceStart returns the first answer of a source to Source.FindPieceStart.
+func (f *Fetcher) findPieceStart(
+	ctx context.Context, log ids.LogID, placement Placement, end store.Position, minByte, sizeBytes uint64,
+) (start store.Position, err error) {
+	err = f.iterateSources(log, placement).tryEach(ctx, func(next *attempt) (err error) {
+		start, err = next.FindPieceStart(next.ctx, log, end, minByte, sizeBytes)
+		if err == nil && start.Byte >= end.Byte {
+			err = fmt.Errorf("a piece that ends at byte %d cannot start at byte %d", end.Byte, start.Byte)
+		}
+		return err
+	})
+	return start, err
 }
 
 // fetchPiece selects a source for each pull anew, until piece is complete or no source can advance it.

@@ -383,7 +383,7 @@ func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	if log.importMutex.TryLock() {
 		err = errors.Join(err, c.removeObsoletePieces(log))
 		if log.getImportStore() == job.primary {
-			err = errors.Join(err, log.replaceStaged(nil))
+			err = errors.Join(err, c.replaceStaged(log, nil))
 		}
 		log.importMutex.Unlock()
 	}

@@ -62,6 +62,9 @@ type Options struct {
 	OnDamage func(ids.LogID, error)
 	// OnMissingRange, if not nil, receives a log that has a missing range after Open or an install. It must not block.
 	OnMissingRange func(ids.LogID)
+	// ShouldHold reports whether the voters of a log may lack records that only the object store has. It must not block. If it is nil, no
+	// store is held; see held.go.
+	ShouldHold func(ids.LogID) bool
 	// IsDiskBusy, if not nil, reports whether transfers need the whole disk. Joins of segments and group filters then wait.
 	IsDiskBusy func() bool
 	// Logger defaults to slog.Default.

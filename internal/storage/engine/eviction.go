@@ -7,7 +7,7 @@ package engine
 //	e.Evict(extent)
 //
 // The store then begins after the log's first offset, which does not move (H5). That prefix has no file and no entry in the
-// manifest. It is no missing range, so nothing fills it, and a snapshot begins after it.
+// manifest. It is no missing range, and a snapshot begins after it. refill.go brings it back.
 
 import (
 	"cmp"
@@ -80,15 +80,20 @@ func (e *Engine) DescribeEvictedRecords(id ids.LogID) (firstOffset uint64, end s
 // and those before firstOffset. It blocks on disk.
 func (e *Engine) FindRetainedSegment(id ids.LogID, firstOffset, streamByte uint64) (extent store.Extent, err error) {
 	err = e.readView(id, func(v *view) (err error) {
-		extent, err = v.store.FindSegment(streamByte)
-		firstOffset = max(firstOffset, v.firstOffset)
-		if err == nil && extent.End.Offset <= firstOffset {
-			extent.Start = extent.End
-		} else if err == nil && extent.Start.Offset < firstOffset {
-			extent.Start, err = v.store.SeekOffset(firstOffset, extent.End)
-		}
+		extent, err = v.findRetainedSegment(firstOffset, streamByte)
 		return err
 	})
+	return extent, err
+}
+
+func (v *view) findRetainedSegment(firstOffset, streamByte uint64) (store.Extent, error) {
+	extent, err := v.store.FindSegment(streamByte)
+	firstOffset = max(firstOffset, v.firstOffset)
+	if err == nil && extent.End.Offset <= firstOffset {
+		extent.Start = extent.End
+	} else if err == nil && extent.Start.Offset < firstOffset {
+		extent.Start, err = v.store.SeekOffset(firstOffset, extent.End)
+	}
 	return extent, err
 }
 

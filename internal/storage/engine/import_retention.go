@@ -116,10 +116,10 @@ func (im *importer) trimPrimaryImport(ctx context.Context, log *appliedLog, firs
 	if log.getImportStore() != log.primary {
 		return im.truncatePrimary(log)
 	}
-	staged, err := log.primary.Split(log.view.Load().extent.End, start, log.getNextStoreName())
+	staged, err := log.primary.Split(log.view.Load().extent.End, start, im.chooseStagedName(log))
 	if err != nil {
 		return errors.Join(err, im.truncatePrimary(log))
 	}
-	im.logRemovalError(log, log.replaceStaged(staged))
+	im.logRemovalError(log, im.replaceStaged(log, staged))
 	return nil
 }

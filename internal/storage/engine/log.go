@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type appliedLog struct {
 
 	// importMutex serialises the receiving side of snapshots.
 	importMutex iolock.Mutex
+	// wasStagedFound means that Open has found the staged store. importMutex guards it.
+	wasStagedFound bool
 	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
@@ -199,7 +202,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	}
 	starts := e.directory.ListStores(log.id)
 	if len(checkpoint.Store) == 0 {
-		state.Generation = chooseFirstGeneration(starts)
+		state.Generation = e.chooseFirstGeneration(log.id, starts)
 	}
 	name := store.Name{Log: log.id, Generation: state.Generation}
 	log.primary, err = e.directory.OpenCheckpoint(name, state.Extent, state.GetFirstOffset(), state.LastBlock, state.FirstFrameHash)
@@ -222,17 +225,16 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 
 // chooseFirstGeneration returns the store for a replica without a checkpoint: one that holds the beginning
 // of the stream, left by a crash or by an earlier replica of the log, or else an unused one.
-func chooseFirstGeneration(starts map[uint64]store.Position) (unused uint64) {
-	for generation, start := range starts {
-		if start.Byte == 0 {
+func (e *Engine) chooseFirstGeneration(id ids.LogID, starts map[uint64]store.Position) uint64 {
+	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(starts))) {
+		if starts[generation].Byte == 0 {
 			return generation
 		}
-		unused = max(unused, generation+1)
 	}
-	return unused
+	return e.directory.FindUnusedGeneration(id)
 }
 
-// openStagedStore opens the store that starts furthest, unless the primary one reaches beyond it, and removes the others.
+// openStagedStore opens the store that starts furthest, unless the primary one has all that it may have, and drops the others.
 func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Position) error {
 	furthest := log.primary.Extent().Start.Byte
 	for _, start := range starts {
@@ -241,7 +243,7 @@ func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Positi
 	for generation, start := range starts {
 		name := store.Name{Log: log.id, Generation: generation}
 		if start.Byte < furthest || log.staged.Load() != nil {
-			if err := e.directory.Remove(name); err != nil {
+			if err := e.dropStore(name, dropUnknown); err != nil {
 				return err
 			}
 			continue
@@ -251,9 +253,11 @@ func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Positi
 			return err
 		}
 		log.staged.Store(staged)
+		log.wasStagedFound = true
 	}
-	if staged := log.staged.Load(); staged != nil && staged.Extent().End.Byte < log.primary.Extent().End.Byte {
-		return log.replaceStaged(nil)
+	endByte := log.primary.Extent().End.Byte
+	if staged := log.staged.Load(); staged != nil && staged.Extent().End.Byte <= endByte && !staged.MayKeepFramesAfter(endByte) {
+		return e.replaceStaged(log, nil)
 	}
 	return nil
 }
@@ -266,7 +270,7 @@ func (e *Engine) markDeleted(log *appliedLog) {
 	e.logChanged.Broadcast()
 }
 
-// Delete stops log id, writes the WAL record that deletes the given replica, removes the files and calls
+// Delete stops log id, writes the WAL record that deletes the given replica, drops the files and calls
 // done. It does not block, and the log need not be open.
 // The log may be opened again once done is called.
 func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, done func(error)) {
@@ -318,12 +322,12 @@ func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
 
 func (e *Engine) removeFiles(id ids.LogID) (err error) {
 	for generation := range e.directory.ListStores(id) {
-		err = errors.Join(err, e.directory.Remove(store.Name{Log: id, Generation: generation}))
+		err = errors.Join(err, e.dropStore(store.Name{Log: id, Generation: generation}, dropCopied))
 	}
 	return errors.Join(err, e.directory.RemoveKeyFile(id), e.directory.RemovePieces(id, nil))
 }
 
-// RemoveOrphans removes the files of logs that are not open, which a crash during Delete leaves behind. Call
+// RemoveOrphans drops the files of logs that are not open: inherited or held ones, and those of an interrupted Delete. Call
 // it once the node has opened every replica that it should host. It blocks on disk.
 func (e *Engine) RemoveOrphans() (err error) {
 	for _, id := range slices.Concat(e.directory.ListLogs(), e.directory.ListKeyFileLogs(), e.directory.ListPieceLogs()) {

@@ -62,22 +62,14 @@ func (l *appliedLog) getImportStore() *store.Store {
 	return l.primary
 }
 
-// getNextStoreName returns a name for a new staged store. It requires importMutex.
-func (l *appliedLog) getNextStoreName() store.Name {
-	name := l.primary.Name()
-	if staged := l.staged.Load(); staged != nil {
+// chooseStagedName returns a name for a new staged store of log. It requires importMutex.
+func (im *importer) chooseStagedName(log *appliedLog) store.Name {
+	name := log.primary.Name()
+	if staged := log.staged.Load(); staged != nil {
 		name.Generation = max(name.Generation, staged.Name().Generation)
 	}
-	name.Generation++
+	name.Generation = max(name.Generation+1, im.directory.FindUnusedGeneration(log.id))
 	return name
-}
-
-// replaceStaged removes the staged store, if any. It requires importMutex.
-func (l *appliedLog) replaceStaged(replacement *store.Store) error {
-	if previous := l.staged.Swap(replacement); previous != nil {
-		return previous.Remove()
-	}
-	return nil
 }
 
 // ImportPosition returns the end of the receiver's verified bytes. It survives restarts.
@@ -142,11 +134,11 @@ func (im *importer) prepareImport(log *appliedLog, start store.Position) (*store
 		return nil, fmt.Errorf("%w: the bytes before position %+v were dropped during the transfer",
 			store.ErrDiverged, start)
 	}
-	staged, err := im.directory.Open(log.getNextStoreName(), store.Extent{Start: start, End: start})
+	staged, err := im.directory.Open(im.chooseStagedName(log), store.Extent{Start: start, End: start})
 	if err != nil {
 		return nil, err
 	}
-	im.logRemovalError(log, log.replaceStaged(staged))
+	im.logRemovalError(log, im.replaceStaged(log, staged))
 	return staged, nil
 }
 
@@ -186,7 +178,7 @@ func (im *importer) DiscardImport(id ids.LogID) error {
 
 // discardUnapplied runs while the log is suspended.
 func (im *importer) discardUnapplied(log *appliedLog) error {
-	im.logRemovalError(log, log.replaceStaged(nil))
+	im.logRemovalError(log, im.replaceStaged(log, nil))
 	log.wasTruncated.Store(true)
 	return im.truncatePrimary(log)
 }
@@ -330,7 +322,8 @@ func (im *importer) installState(log *appliedLog, state apply.State, firstKeyOff
 	log.reportMutex.Unlock()
 	if target != previous.store {
 		log.staged.Store(nil)
-		err = previous.store.Remove()
+		log.wasStagedFound = false
+		err = im.dropOpenStore(previous.store, dropCopied)
 	}
 	im.logRemovalError(log, errors.Join(err, target.EvictBefore(state.Extent.Start, state.GetFirstOffset()), im.directory.RemoveKeyFile(log.id)))
 	im.logRemovalError(log, im.removeObsoletePieces(log))

@@ -44,10 +44,20 @@ func (e *Engine) FindAcknowledgedEnd(id ids.LogID) (AcknowledgedEnd, error) {
 		return AcknowledgedEnd{}, err
 	}
 	end := AcknowledgedEnd{Entry: raft.Position{Term: state.Term, Index: state.Index}}
-	err = e.readView(id, func(v *view) error {
-		keptEnd, err := v.store.FindKeptEnd()
-		end.Byte = max(state.Extent.End.Byte, keptEnd)
-		return err
+	end.Byte = state.Extent.End.Byte
+	err = e.receive(id, func(log *appliedLog) error {
+		// An inherited store whose first segments were trimmed or evicted is the staged one.
+		for _, source := range []*store.Store{log.primary, log.staged.Load()} {
+			if source == nil {
+				continue
+			}
+			keptEnd, err := source.FindKeptEnd()
+			if err != nil {
+				return err
+			}
+			end.Byte = max(end.Byte, keptEnd)
+		}
+		return nil
 	})
 	return end, err
 }

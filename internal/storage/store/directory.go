@@ -86,6 +86,8 @@ type Directory struct {
 	// unopened holds the segments of the stores that are on disk and not open, by log and generation.
 	unopened map[ids.LogID]map[uint64][]segmentName
 	pieces   map[ids.LogID]logPieces
+	// held has those of unopened that no replica may use. See held.go.
+	held map[Name]bool
 }
 
 // OpenDirectory creates options.Path if necessary and lists it. It ignores files that it did not name.
@@ -109,6 +111,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		files:      fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
 		unopened:   map[ids.LogID]map[uint64][]segmentName{},
 		pieces:     map[ids.LogID]logPieces{},
+		held:       map[Name]bool{},
 		staging:    newStagingPool(options.BufferBytes),
 		spares:     recycledFilePool{fs: options.FS, path: options.Path},
 	}
@@ -242,6 +245,7 @@ func (d *Directory) takeUnopened(name Name) []segmentName {
 	defer d.mutex.Unlock()
 	segments := d.unopened[name.Log][name.Generation]
 	delete(d.unopened[name.Log], name.Generation)
+	delete(d.held, name)
 	if len(d.unopened[name.Log]) == 0 {
 		delete(d.unopened, name.Log)
 	}
@@ -249,20 +253,29 @@ func (d *Directory) takeUnopened(name Name) []segmentName {
 	return segments
 }
 
-// ListLogs returns the logs that have a store on disk which is not open.
+// ListLogs returns the logs that have a store on disk which is neither open nor held.
 func (d *Directory) ListLogs() []ids.LogID {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.unopened))
+	return slices.DeleteFunc(slices.Collect(maps.Keys(d.unopened)), func(log ids.LogID) bool {
+		for generation := range d.unopened[log] {
+			if !d.held[Name{log, generation}] {
+				return false
+			}
+		}
+		return true
+	})
 }
 
-// ListStores returns the start of each store of log that is on disk and not open, by generation.
+// ListStores returns the start of each store of log that is on disk and neither open nor held, by generation.
 func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	starts := map[uint64]Position{}
 	for generation, segments := range d.unopened[log] {
-		starts[generation] = slices.MinFunc(segments, compareNames).start
+		if !d.held[Name{log, generation}] {
+			starts[generation] = slices.MinFunc(segments, compareNames).start
+		}
 	}
 	return starts
 }

@@ -199,15 +199,7 @@ func (s *Store) Fill(p *Piece) error {
 	}) {
 		return fmt.Errorf("%w: log=%d has no missing range for the piece %+v", ErrUnconnected, s.name.Log, p.extent)
 	}
-	var entries []manifest.Entry
-	for _, current := range p.store.segments {
-		if current.end != current.start {
-			p.store.mutex.RLock()
-			v := p.store.createView(current, current.end)
-			p.store.mutex.RUnlock()
-			entries = append(entries, v.describe())
-		}
-	}
+	entries := p.describeSegments()
 	names := p.store.detachSegments()
 	defer func() {
 		for _, name := range names {
@@ -227,6 +219,19 @@ func (s *Store) Fill(p *Piece) error {
 		}
 	}
 	return nil
+}
+
+// describeSegments returns the manifest entries of the segments that have frames.
+func (p *Piece) describeSegments() (entries []manifest.Entry) {
+	for _, current := range p.store.segments {
+		if current.end != current.start {
+			p.store.mutex.RLock()
+			v := p.store.createView(current, current.end)
+			p.store.mutex.RUnlock()
+			entries = append(entries, v.describe())
+		}
+	}
+	return entries
 }
 
 // publishFetched makes the segment of entry take over all or the end of its missing range. It requires maintenanceMutex.

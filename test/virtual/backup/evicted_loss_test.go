@@ -67,6 +67,6 @@ func TestReplacedReplicaChecksItsObjectsWhenItReturns(t *testing.T) {
 			node.Start()
 			time.Sleep(3 * maxLoss)
 		}
-		expectUnreadableRecords(t, c, "unchecked-drop", "log", expected)
+		requireQueries(t, c, "log", expected)
 	})
 }

@@ -268,12 +268,13 @@ func TestEvictionFreesAFullDisk(t *testing.T) {
 	})
 }
 
-func TestNewReplicaFetchesNoUploadedHistory(t *testing.T) {
+func TestNewReplicaWithoutRoomFetchesNoUploadedHistory(t *testing.T) {
 	runWithEviction(t, virtual.Options{NodeCount: 4}, keepAllBytes, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, "log")
 		appendHistory(t, c, "log", 6)
 		expected, replicas := readRecords(t, c, "log"), c.FindReplicas("log")
 		successor := c.ListOthers(replicas...)[0]
+		setLimit(successor, 0)
 		var writtenCount atomic.Int64
 		successor.ObserveWrites(func(write disk.Write) {
 			if strings.HasSuffix(write.Path, ".seg") {

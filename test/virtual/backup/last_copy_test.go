@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -75,10 +75,18 @@ func TestReturningReplicaChecksItsObjectsBeforeItSkipsRecords(t *testing.T) {
 		node.Start()
 		time.Sleep(2 * maxLoss)
 		c.ObjectStore.SetFault(storetest.Forward)
-		waitForEviction(t, c, "log", expected[200].Offset)
-		collectAfter(c, 0) // The restart empties the caches.
-		requireQueries(t, c, "log", expected)
+		requireIntactObjects(t, c, node, expected)
 	})
+}
+
+// requireIntactObjects reads expected without holder, the only node that keeps uploaded history.
+func requireIntactObjects(t *testing.T, c *virtual.Cluster, holder *virtual.Node, expected []client.StoredRecord) {
+	time.Sleep(2 * maxLoss)
+	c.WaitUntilHealthy()
+	collectAfter(c, 0) // The restart empties the caches.
+	holder.Stop()
+	time.Sleep(time.Second)
+	requireQueries(t, c, "log", expected)
 }
 
 // skipLogEntries isolates node until only a snapshot that begins after its records can bring it up to date.
@@ -138,9 +146,7 @@ func TestReturningReplicaChecksAllObjectsOfANewHistory(t *testing.T) {
 		expected := readRecords(t, c, "log")
 		damageSegmentObject(t, c, "log", len(formerObjects))
 		c.Network.Heal()
-		waitForEviction(t, c, "log", expected[4*roundRecordCount].Offset)
-		collectAfter(c, 0) // The restart empties the caches.
-		requireQueries(t, c, "log", expected)
+		requireIntactObjects(t, c, node, expected)
 	})
 }
 
@@ -227,10 +233,26 @@ func TestNeededReplicaReturnsWhileTheStoreIsDown(t *testing.T) {
 			_, err := c.Client.Append(ctx, "log", client.Record{})
 			return err
 		}
-		err := virtual.Retry(t.Context(), 20*time.Second, appendRecord)
-		knownbug.ExpectFailure(t, "needed-replica-needs-store", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, virtual.Retry(t.Context(), 20*time.Second, appendRecord))
+	})
+}
 
-		c.ObjectStore.SetFault(storetest.Forward)
-		c.WaitUntil("the log takes appends", appendRecord)
+func TestMoveEndsWhileTheStoreIsDown(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 2}, keepAllBytes, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendHistory(t, c, "log", 2)
+		require.NotEmpty(t, listSegmentObjects(t, c, "log"))
+		c.ObjectStore.SetFault(storetest.Reject(http.StatusServiceUnavailable, "SlowDown"))
+		from := c.FindLeader("log")
+		to := c.ListOthers(from)[0]
+		_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "log", FromNode: from.Name, ToNode: to.Name})
+		require.NoError(t, err)
+		checkMove := func(context.Context) error {
+			if names := virtual.ListNames(c.ListReplicas(describeLog(t, c, "log"))...); !slices.Equal(names, []string{to.Name}) {
+				return fmt.Errorf("replicas=%v", names)
+			}
+			return nil
+		}
+		require.NoError(t, virtual.Retry(t.Context(), time.Minute, checkMove))
 	})
 }
