@@ -51,3 +51,14 @@ func TestRenewalWaitsForEveryVoter(t *testing.T) {
 		})
 	}
 }
+
+// A replica on loan still votes after its log has begun to move home, but fetches no history any more.
+func TestRenewalWaitsForNoRetiringLoan(t *testing.T) {
+	home := []ids.NodeID{1, 2, 3}
+	entry := catalog.NewLog(2, "log", home).StartLoan([]ids.NodeID{1, 2, 4}, true).StartMove(home)
+	getID := func(node ids.NodeID) uint64 { return uint64(entry.ReplicaOn(node)) }
+	log := logHistory{Log: &entry, damagedNodes: []ids.NodeID{3}, report: &clusterv1.LeaderReport{
+		CurrentVoters: []uint64{getID(1), getID(2), getID(4)}, Learners: []uint64{getID(3)}, ReplicasWithoutHistory: []uint64{getID(4)},
+	}}
+	require.Equal(t, entry.ReplicaOn(3), log.findRenewableReplica())
+}

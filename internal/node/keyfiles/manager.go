@@ -191,6 +191,7 @@ func (m *Manager) RemoveOrphans() (err error) {
 	for _, log := range orphans {
 		err = errors.Join(err, m.removeStoredReplicas(log, 0))
 	}
+	m.saveCompletionMarker()
 	return err
 }
 

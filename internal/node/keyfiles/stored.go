@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"math"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // placeholderID names the directory of a store whose replica has left none.
@@ -77,7 +79,23 @@ func (m *Manager) RepairStoredLog(ctx context.Context, stored StoredLog, callPee
 	if missing := l.findMissingRanges(); len(missing) > 0 {
 		return wrapKeyLoss(errors.Join(fmt.Errorf("%w: missing=%v", keyindex.ErrNotCovered, missing), fetchErr))
 	}
+	if l.state.Nonce == 0 && stored.StoppedID == 0 && stored.FirstOffset > 0 && fetchErr != nil && ctx.Err() == nil {
+		if _, err := m.config.FS.Stat(m.getCompletionMarkerPath()); err != nil {
+			return wrapKeyLoss(fmt.Errorf("%w: the key files may have been lost with the WAL: %w", keyindex.ErrNotCovered, err))
+		}
+	}
 	return ctx.Err()
+}
+
+// getCompletionMarkerPath returns the path of an empty file that exists once every log's files belong to a replica. While it exists, a log
+// without a directory has had no key file. A node that loses its WAL passes it on with the files.
+func (m *Manager) getCompletionMarkerPath() string { return filepath.Join(m.config.Path, "complete") }
+
+// saveCompletionMarker may fail, as on a full disk. That can only make RepairStoredLog report a loss that has not occurred.
+func (m *Manager) saveCompletionMarker() {
+	if _, err := m.config.FS.Stat(m.getCompletionMarkerPath()); err != nil && vfs.CreateDirectory(m.config.FS, m.config.Path) == nil {
+		_ = vfs.WriteFileAtomic(m.config.FS, m.getCompletionMarkerPath(), nil)
+	}
 }
 
 // selectStoredReplica returns the replica whose directory has, or gets, the key files of stored.

@@ -132,6 +132,8 @@ func (l *keyedLog) removeFiles(node *virtual.Node, part string) {
 // blockKeyFiles keeps node from creating its first key file until unblock is called.
 func (l *keyedLog) blockKeyFiles(node *virtual.Node) (unblock func()) {
 	path := filepath.Join(filepath.Dir(filepath.Dir(listFiles(node, "/wal/")[0])), keyfiles.DirectoryName)
+	require.Empty(l.t, listFiles(node, ".keyindex"))
+	require.NoError(l.t, node.Disk.Files().RemoveAll(path))
 	require.NoError(l.t, vfs.WriteFile(node.Disk.Files(), path, nil))
 	return func() { require.NoError(l.t, node.Disk.RemoveFile(path)) }
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -61,7 +60,7 @@ func TestRecoveryWithoutAWALReportsTheLossOfAKeyDirectoryThatNoSealNames(t *test
 		l.storeTrimmedKeys()
 		response := l.recoverWithoutWAL(l.FindLeader(logName), "/keys/")
 		require.False(t, l.isDuplicate(0))
-		knownbug.ExpectFailure(t, "recovered-keys", func(t require.TestingT) { require.True(t, response.LosesIdempotencyKeys) })
+		require.True(t, response.LosesIdempotencyKeys)
 	})
 }
 
