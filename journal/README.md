@@ -186,6 +186,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
 - [broker-5: a delayed DeleteTopics or AlterConfigs destroyed later records](bug-broker-5-late-administration.md)
+- [bucket-16: a node without its WAL and its store voted as a new one](bug-bucket-16-empty-wal-votes.md)
 - [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
@@ -209,6 +210,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [commands-4: `weir bench` needed the catalog's leader with some flags](bug-commands-4-bench-without-catalog.md)
 - [confirm-1, scale-4: a needed replica or a move waited for the object store](bug-confirm-1-waits-for-the-store.md)
 - [confirm-4: replacements left old records in the object store alone](bug-confirm-4-store-only-copies.md)
+- [confirm-8: an archive without a WAL lacked the evicted records](bug-confirm-8-archive-without-wal.md)
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
@@ -265,6 +267,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [frames-1: another log's first block is served, and never repaired](bug-frames-1-foreign-first-block.md)
 - [frames-2: a recovery without the WAL forgets keys that a raised window has extended](bug-frames-2-recovered-key-window.md)
 - [frames-3: naming the unchanged idempotency window refuses keyed appends](bug-frames-3-unchanged-window.md)
+- [fully-evicted: a replica without a WAL and without a local record is not found (open)](bug-fully-evicted-without-wal.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
@@ -334,6 +337,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
 - [late-commit: a refused change of a topic takes effect](bug-late-commit-refused-topic-change.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
+- [ledgercheck-1: the repeat of a lost record was acknowledged as a duplicate](bug-ledgercheck-1-keys-of-a-lost-prefix.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
@@ -363,6 +367,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [records-2: a raised idempotency window does not extend the live keys](bug-records-2-raised-window.md)
 - [records-3: a leader with a stalled disk and one cut link is never replaced](bug-records-3-stalled-leader-with-cut-link.md)
 - [records-4: a leader whose gRPC port nobody reaches keeps its logs](bug-records-4-unreachable-grpc-port.md)
+- [recovered-keys: a recovery did not report the loss of the whole key directory](bug-recovered-keys.md)
 - [`log recover` overlooked nodes that had returned up to 300 ms earlier](bug-recovery-during-a-backoff.md)
 - [recovery-offset: `log recover --yes` continues from an earlier offset than it has shown](bug-recovery-offset-below-its-plan.md)
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
@@ -376,6 +381,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [removals-5: another directory of a survivor's node joined the recovered log](bug-removals-5-later-directory.md)
 - [removals-6: a stopped node of v0.2.0 is removed without the wait for its archives](bug-removals-6-unreported-archives.md)
 - [replicas-1: a damaged replica was deleted while another voter lacked its records](bug-replicas-1-early-renewal.md)
+- [replicas-2: a candidate waited for its own former ID](bug-replicas-2-own-former-id.md)
+- [replicas-3: a renewed replica supplied no history](bug-replicas-3-source-by-node.md)
+- [replicas-4: a loan never ended if its node returned with a damaged replica](bug-replicas-4-damaged-return.md)
 - [replicas-9: a tail deleted the intact segments of an inherited store](bug-replicas-9-inherited-segments.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
 - [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
@@ -397,6 +405,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [remnant-1: a recovery served a foreign start of several blocks](bug-remnant-1-foreign-start.md)
 - [retried-commit: librdkafka repeats an asynchronous commit after a later one (open)](bug-retried-commit-librdkafka.md)
 - [retries-1: a leader that had just started stored a delayed keyed append again](bug-retries-1-send-time-before-start.md)
+- [review-1: a forced recovery dropped the evicted records](bug-review-1-local-start-as-trim.md)
 - [review-2, connectors-5: a restore or `undelete --as` uses the offsets of a name again](bug-review-2-restored-offsets.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
@@ -411,9 +420,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [runbooks-2: a later partition of a protected topic is not protected](bug-runbooks-2-unprotected-partition.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
+- [runbooks-8: the longest archive lacked the newest records](bug-runbooks-8-split-archive.md)
 - [sarama-recreation, confirm-13: an empty recreated log has two first offsets](bug-sarama-recreation-first-offset.md)
+- [scale-1: two full followers stopped a log for good](bug-scale-1-full-followers.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
+- [silent-original: a copy deleted the evicted records of its stopped original](bug-silent-original.md)
 - [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)

@@ -1,0 +1,10 @@
+# silent-original: a copy deleted the evicted records of its stopped original
+
+- **Found by** an independent test of [eviction](tiering.md#what-remains).
+- **Symptom:** an original that stayed stopped for a restore window could no longer read its evicted records.
+- **Cause:** its leases expired, and silence permitted the deletion.
+- **Fix:** the last lease of each earlier history of the catalog never expires, and blocks every deletion of a last copy. The status names it, and the operator deletes it.
+- **Test:** `TestOriginalThatIsStoppedForAWindowKeepsItsEvictedRecords`. Four tests that collect after a recovery now delete the lease first.
+- **Cost:** one more step after each recovery of the catalog. Until then the store grows, and erased records stay in it.
+- **Not chosen:** expiry once the lost nodes are replaced or decommissioned, or once one process has written leases in both histories. A copy does all of that too.
+- **Left:** a block-level copy has the history of its original, so it looks like a restart.
