@@ -1,6 +1,6 @@
 package backup
 
-// This file finds the objects that the store has lost or damaged after it acknowledged them, and replaces them from the local replicas.
+// This file finds the segment objects that the store has lost or damaged after it acknowledged them, and replaces them from the local replicas.
 // Its pace is a fixed rate of requests, so a small cluster finds a loss within minutes, and a node of 5,000 replicas within a week.
 
 import (
@@ -22,27 +22,20 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-const (
-	// segmentAuditInterval is how often a node checks the segment objects of its next replica.
-	segmentAuditInterval = 2 * time.Minute
-	// A node lists its tail objects every minTailAuditInterval, or every tailAuditIntervalPerObject for each that it expects.
-	minTailAuditInterval       = 30 * time.Second
-	tailAuditIntervalPerObject = 250 * time.Millisecond
-)
+// segmentAuditInterval is how often a node checks the segment objects of its next replica.
+const segmentAuditInterval = 2 * time.Minute
 
 // auditor is the state of the audit. One goroutine owns it.
 type auditor struct {
 	*Service
-	tailTime, segmentTime time.Time
-	// hasLostTail lasts until segment objects have replaced it.
-	hasLostTail bool
+	segmentTime time.Time
 	lastLog     ids.LogID
 	// failures has the logs whose last audit has failed. One of them is repeated with each further log.
 	failures map[ids.LogID]error
 }
 
 func (s *Service) newAudit() func(context.Context, *bucket.Bucket) error {
-	a := &auditor{Service: s, tailTime: time.Now(), segmentTime: time.Now(), failures: map[ids.LogID]error{}}
+	a := &auditor{Service: s, segmentTime: time.Now(), failures: map[ids.LogID]error{}}
 	return a.runDueAudits
 }
 
@@ -50,10 +43,6 @@ func (a *auditor) runDueAudits(ctx context.Context, target *bucket.Bucket) error
 	local := a.member.Node()
 	if local == nil {
 		return nil
-	}
-	var tailErr error
-	if time.Since(a.tailTime) >= max(minTailAuditInterval, time.Duration(target.CountOwnTails())*tailAuditIntervalPerObject) {
-		a.tailTime, tailErr = time.Now(), a.auditTails(ctx, local, target)
 	}
 	if time.Since(a.segmentTime) >= segmentAuditInterval {
 		a.segmentTime = time.Now()
@@ -68,7 +57,7 @@ func (a *auditor) runDueAudits(ctx context.Context, target *bucket.Bucket) error
 	if len(a.failures) > 0 {
 		return a.failures[slices.Min(slices.Collect(maps.Keys(a.failures)))]
 	}
-	return tailErr
+	return nil
 }
 
 // selectLogs returns the next replica that has segment objects, and any that has failed.
@@ -92,33 +81,6 @@ func (a *auditor) selectLogs(local *node.Node) (logs []ids.LogID) {
 		logs = append(logs, a.lastLog)
 	}
 	return logs
-}
-
-// auditTails replaces a lost tail object by a segment object of each replica that may have had a range in it.
-func (a *auditor) auditTails(ctx context.Context, local *node.Node, target *bucket.Bucket) (logErr error) {
-	name, err := target.FindLostTail(ctx, a.member.NodeID())
-	if name != "" {
-		a.logger.Warn("uploading recent records again, because a tail object is lost", "object", name)
-	}
-	a.hasLostTail = a.hasLostTail || name != ""
-	if err != nil || !a.hasLostTail {
-		return nil //nolint:nilerr // The other jobs report a store that does not answer.
-	} else if err := a.checkIdentity(ctx); err != nil {
-		return err
-	}
-	for _, log := range slices.Collect(local.IterateLogs) {
-		c, _ := captureLog(local, log) // A replica without a state has uploaded nothing.
-		if c == nil || log == ids.CatalogLog || !c.committed.HasUncoveredTail() {
-			continue
-		}
-		readErr, storeErr := a.uploadStateAgain(ctx, local, target, c)
-		if storeErr != nil {
-			return storeErr
-		}
-		logErr = cmp.Or(logErr, wrapReadError(log, readErr))
-	}
-	a.hasLostTail = false
-	return logErr
 }
 
 // auditSegments lists all segment objects of log, and reads those of a random local segment.

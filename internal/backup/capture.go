@@ -59,8 +59,8 @@ type capture struct {
 	mark        sequencer.UploadMark
 	committed   sequencer.Uploads
 	firstOffset uint64
-	// formerByte is the end of the objects of another history that the log depends on, or 0.
-	formerByte uint64
+	// former has the objects of another history that the log depends on, or is the zero value.
+	former sequencer.UploadedHistory
 	// unapplied has the last frames, if the replica's store lacks them.
 	unapplied store.Chunk
 }
@@ -85,7 +85,7 @@ func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error)
 	c := &capture{
 		log: log, history: bucket.History{Generation: raft.GetTermGeneration(state.Term), Nonce: state.Sequencer.HistoryNonce()},
 		term: state.Term, nameNonce: rand.Uint32(), time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
-		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), formerByte: state.Sequencer.FormerUploads().EndByte,
+		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), former: state.Sequencer.FormerUploads(),
 	}
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
 	return c, nil
@@ -107,14 +107,31 @@ func getPosition(m sequencer.UploadMark) store.Position {
 	return store.Position{Byte: m.Byte, Offset: m.Offset, Timestamp: m.Timestamp, Hash: m.Hash}
 }
 
+// limitToMark returns a capture that ends at mark, which has no checkpoint unless it is c.mark.
+func (c *capture) limitToMark(mark sequencer.UploadMark) *capture {
+	limited := *c
+	limited.mark = mark
+	if mark != c.mark {
+		limited.encoded = nil
+	}
+	return &limited
+}
+
+// findFormerEnd returns a position of the local replica up to which the objects of c.former have the retained records.
+func findFormerEnd(local *node.Node, c *capture) (store.Position, error) {
+	// A segment header may lie between their end and the next record, so the search is for their last record.
+	extent, err := local.FindRetainedSegment(c.log, max(c.former.EndOffset, 1)-1, c.former.EndByte)
+	if err == nil && extent.Start.Byte > c.former.EndByte && extent.Start.Offset > c.firstOffset {
+		err = fmt.Errorf("%w: the replica has no records from offset %d to %d", store.ErrNotLocal, c.former.EndOffset, extent.Start.Offset)
+	}
+	return extent.Start, err
+}
+
 // isCoveredBy reports whether the objects up to uploaded restore as much as c would. The entry that records an upload raises
 // the index, and must not cause another.
 func (c *capture) isCoveredBy(uploaded sequencer.UploadMark) bool {
 	return !c.mark.IsAfter(uploaded) || (uploaded.Byte == c.mark.Byte && uploaded.StateHash == c.mark.StateHash)
 }
-
-// maxObjectBytes is the content at which an object ends, if the memory limit allows it.
-const maxObjectBytes = 16 << 20
 
 // frameCopier moves frames from the local replicas into one object at a time.
 type frameCopier struct {
@@ -126,8 +143,14 @@ type frameCopier struct {
 }
 
 func (s *Service) newFrameCopier(local *node.Node) *frameCopier {
-	// Each uploading goroutine holds one object and its encoding.
-	return &frameCopier{local: local, objects: s.tiering.Source, objectBytes: int(min(s.budgetBytes/(2*(1+segmentWorkerCount)), maxObjectBytes))}
+	return &frameCopier{local: local, objects: s.tiering.Source, objectBytes: int(s.memory.objectBytes)}
+}
+
+// takeBuilder returns the object, and begins another.
+func (f *frameCopier) takeBuilder() *bucket.Builder {
+	builder := f.builder
+	f.builder = bucket.Builder{}
+	return &builder
 }
 
 func (f *frameCopier) isFull() bool { return f.builder.Size() >= f.objectBytes }
@@ -146,6 +169,9 @@ func (f *frameCopier) copyRange(ctx context.Context, c *capture, from store.Posi
 		}
 		if chunk.Start != from && !isFirst {
 			break // A range has no gap.
+		}
+		if remainingBytes := min(c.mark.Byte-chunk.End.Byte, uint64(max(f.objectBytes-f.builder.Size(), 0))); isFirst && remainingBytes > 0 {
+			f.builder.Grow(len(chunk.Frames) + int(remainingBytes+remainingBytes/32))
 		}
 		f.builder.AddFrames(c.log, c.history, c.time, chunk)
 		from = chunk.End
@@ -189,11 +215,10 @@ func (f *frameCopier) readChunk(ctx context.Context, c *capture, from store.Posi
 // exportMarginBytes lets a direct read align both its ends, and still return all frames.
 const exportMarginBytes = 16 << 10
 
-// recordUpload adds the marks of an acknowledged upload of c to the log's progress, and proposes their entry.
-func (s *Service) recordUpload(local *node.Node, c *capture, marks sequencer.Uploads) {
-	progress := s.progress.updateProgress(c.log, c.history, func(p *logProgress) {
-		p.uploads, p.settledIndex = p.uploads.Merge(marks, time.Now().UnixNano()), 0
-	})
+// recordUpload adds the marks of an acknowledged upload of c to the log's progress, proposes their entry, and returns the progress.
+func (s *Service) recordUpload(local *node.Node, c *capture, marks sequencer.Uploads) logProgress {
+	progress := s.progress.updateProgress(c.log, c.history, func(p *logProgress) { p.addMarks(marks, time.Now()) })
 	// A node that has lost the leadership proposes nothing, and the next leader repeats the upload.
-	local.RecordUploads(c.log, c.history.Nonce, progress.uploads.Merge(marks, 0))
+	local.RecordUploads(c.log, c.history.Nonce, progress.uploads)
+	return progress
 }

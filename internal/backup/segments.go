@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
@@ -13,8 +15,8 @@ import (
 )
 
 const (
-	// segmentWorkerCount lets other logs pass one that uploads a long history.
-	segmentWorkerCount = 2
+	// segmentWorkerCount lets other logs pass one that uploads a long history. The workers share objectMemory.segments.
+	segmentWorkerCount = 4
 	// segmentTurn is the time after which such a log leaves its worker to another.
 	segmentTurn = 30 * time.Second
 )
@@ -48,8 +50,8 @@ func (s *Service) uploadDueSegments(ctx context.Context) error {
 		if log == 0 {
 			break
 		}
-		readErr, storeErr := s.uploadSegment(ctx, target, log)
-		s.progress.finishSegment(log, time.Now(), wrapReadError(log, readErr))
+		isComplete, readErr, storeErr := s.uploadSegment(ctx, target, log)
+		s.progress.finishSegment(log, time.Now(), wrapReadError(log, readErr), isComplete)
 		if storeErr != nil {
 			return fmt.Errorf("log_id=%d: %w", log, storeErr)
 		}
@@ -58,75 +60,84 @@ func (s *Service) uploadDueSegments(ctx context.Context) error {
 }
 
 // uploadSegment puts all that log has applied since its last segment object into further ones.
-func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log ids.LogID) (readErr, storeErr error) {
+func (s *Service) uploadSegment(ctx context.Context, target *bucket.Bucket, log ids.LogID) (isComplete bool, readErr, storeErr error) {
 	local := s.member.Node()
 	if local == nil {
-		return nil, nil
+		return false, nil, nil
 	}
 	c, err := captureLog(local, log)
 	if c == nil {
-		return err, nil
+		return false, err, nil
 	}
-	_, readErr, storeErr = s.putSegments(ctx, target, s.newFrameCopier(local), c, func() bool {
+	return s.putSegments(ctx, target, s.newFrameCopier(local), c, func() bool {
 		return time.Since(c.time) > segmentTurn && s.progress.hasDueSegment(time.Now())
 	})
-	return readErr, storeErr
 }
 
-// putSegments ends early if the node loses the leadership of the log, or if mustYield is true after an object.
+// putSegments ends early if the node loses the leadership of the log, or if mustYield is true after an object. If the store's answer
+// is unknown, the next upload of the log repeats the same objects, because longer ones would make them redundant.
 func (s *Service) putSegments(
 	ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture, mustYield func() bool,
 ) (isComplete bool, readErr, storeErr error) {
 	progress := s.progress.addCapture(c)
-	mark, failed := progress.uploads.Segment, progress.failedSegment
+	upload := segmentUpload{
+		Service: s, target: target, copier: copier, pipeline: newObjectPipeline(s.memory.segments, s.memory.total), mark: progress.uploads.Segment,
+	}
 	if progress.listedTerm != c.term {
-		mark, storeErr = s.adoptSegments(ctx, target, copier, c, mark)
+		upload.mark, storeErr = s.adoptSegments(ctx, target, copier, c, upload.mark)
 		if storeErr != nil {
 			return false, nil, storeErr
 		}
 	}
-	for c.mark.IsAfter(mark) && copier.local.Leader(c.log) == s.member.NodeID() {
-		source := c
-		if failed != nil && failed.mark.IsAfter(mark) {
-			source, failed = failed, nil
-		}
-		mark, readErr, storeErr = s.putSegment(ctx, target, copier, source, mark)
-		if readErr != nil || storeErr != nil {
-			return false, readErr, storeErr
-		}
-		if mustYield() {
-			break
+	for _, source := range append(slices.Clip(progress.failedSegments), c) {
+		for source.mark.IsAfter(upload.mark) && readErr == nil && storeErr == nil && copier.local.Leader(c.log) == s.member.NodeID() &&
+			(len(upload.started) == 0 || source != c || !mustYield()) {
+			readErr, storeErr = upload.startObject(ctx, source)
 		}
 	}
-	return !c.mark.IsAfter(mark), nil, nil
+	storeErr = cmp.Or(upload.pipeline.finish(), storeErr)
+	s.progress.updateProgress(c.log, c.history, func(p *logProgress) {
+		p.failedSegments = nil
+		if errors.Is(storeErr, objectstore.ErrUnknown) {
+			unstarted := slices.DeleteFunc(slices.Clone(progress.failedSegments), func(o *capture) bool { return !o.mark.IsAfter(upload.mark) })
+			p.failedSegments = slices.DeleteFunc(append(upload.started, unstarted...), func(o *capture) bool { return !o.mark.IsAfter(p.uploads.Segment) })
+		}
+	})
+	return readErr == nil && storeErr == nil && !c.mark.IsAfter(upload.mark), readErr, storeErr
 }
 
-// putSegment uploads the object of c that follows start, and returns its mark. If the store's answer is unknown, the next upload of
-// the log repeats that object, because a longer one would make it redundant.
-func (s *Service) putSegment(
-	ctx context.Context, target *bucket.Bucket, copier *frameCopier, c *capture, start sequencer.UploadMark,
-) (mark sequencer.UploadMark, readErr, storeErr error) {
-	mark, readErr = copier.copyRange(ctx, c, getPosition(start))
-	if readErr == nil {
-		storeErr = target.PutSegment(ctx, &copier.builder, c.nameNonce)
-	}
-	var failed *capture
-	if errors.Is(storeErr, objectstore.ErrUnknown) {
-		failed = c.limitToObject(mark)
-	}
-	s.progress.updateProgress(c.log, c.history, func(p *logProgress) { p.failedSegment = failed })
-	if readErr == nil && storeErr == nil {
-		s.recordUpload(copier.local, c, sequencer.Uploads{Segment: mark})
-	}
-	return mark, readErr, storeErr
+// segmentUpload is the state of one call of putSegments.
+type segmentUpload struct {
+	*Service
+	target   *bucket.Bucket
+	copier   *frameCopier
+	pipeline *objectPipeline
+	// started has a capture that repeats each started object. mark is the end of the last.
+	started []*capture
+	mark    sequencer.UploadMark
 }
 
-// limitToObject returns a capture whose only object is that of c which has ended at mark.
-func (c *capture) limitToObject(mark sequencer.UploadMark) *capture {
-	limited := *c
-	limited.mark, limited.isOneObject = mark, true
-	if mark != c.mark {
-		limited.encoded = nil
+// startObject begins the upload of the next object of c.
+func (u *segmentUpload) startObject(ctx context.Context, c *capture) (readErr, storeErr error) {
+	sizeBytes := min(c.mark.Byte-u.mark.Byte+uint64(len(c.encoded))+1, uint64(u.copier.objectBytes))
+	if err := u.pipeline.reserveMemory(ctx, int64(sizeBytes)); err != nil {
+		return nil, err
 	}
-	return &limited
+	mark, err := u.copier.copyRange(ctx, c, getPosition(u.mark))
+	builder := u.copier.takeBuilder()
+	if err != nil {
+		return err, nil
+	}
+	// The collector and a restore rely on a segment object with a checkpoint having no gap before it.
+	if mark.Index != 0 {
+		if err := u.pipeline.waitForPuts(); err != nil {
+			return nil, err
+		}
+	}
+	object := c.limitToMark(mark)
+	object.isOneObject = true
+	u.started, u.mark = append(u.started, object), mark
+	u.pipeline.startPut(func() error { return u.target.PutSegment(ctx, builder, c.nameNonce) },
+		func() { u.recordUpload(u.copier.local, c, sequencer.Uploads{Segment: mark}) })
+	return nil, nil
 }

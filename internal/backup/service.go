@@ -45,6 +45,8 @@ type Service struct {
 	isProbed bool
 	progress progressTable
 	tiering  *Tiering
+	memory   objectMemory
+	ownTails ownTailQueue
 	// segmentRequests wakes the goroutines that upload segment objects, and tailRequests the one for tail objects.
 	segmentRequests chan struct{}
 	tailRequests    chan struct{}
@@ -65,6 +67,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 	return &Service{
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
+		memory:   newObjectMemory(budget.Backup.ComputeBytes(memoryLimit)),
 		failures: failureTable{logger: logger}, origins: newOriginTable(), tailRequests: make(chan struct{}, 1),
 	}
 }
@@ -87,6 +90,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
+		jobs.Go(func() { s.repeatJob(ctx, jobTailAudit, tailInterval, s.newTailAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })

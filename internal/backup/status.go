@@ -28,6 +28,7 @@ const (
 	jobLease
 	jobCatalog
 	jobAudit
+	jobTailAudit
 	jobRepair
 	jobArchives
 	jobEvictedAudit
@@ -41,7 +42,7 @@ const (
 
 var jobNames = [jobCount]string{
 	"check the object store", "upload a tail object", "upload a segment object", "upload a key object",
-	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object",
+	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object", "replace a lost tail object",
 	"find the tail objects of damaged records", "copy evicted records to an archive",
 	"read the objects of evicted records", "find other copies of a dropped replica's records", "fetch uploaded history",
 	"evict uploaded records", "delete old objects", "restore a replica",
@@ -111,7 +112,7 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	led := s.listLedLogs(local)
 	status.LedLogCount = uint32(len(led))
 	for log, state := range led {
-		if offset := max(state.uploadedOffset, s.progress.getProgress(log).uploads.GetEnd().Offset); offset < state.nextOffset {
+		if offset := max(state.uploadedOffset, s.progress.getProgress(log).uploads.GetRestorableEnd().Offset); offset < state.nextOffset {
 			status.PendingLogCount++
 			age := time.Since(s.pendingTimes.findTime(local, log, offset, state.nextOffset))
 			status.OldestPendingSeconds = max(status.OldestPendingSeconds, age.Seconds())

@@ -1,5 +1,8 @@
 package backup
 
+// This file uploads tail objects. A round first takes the frames that are in memory, so no backlog delays new records, and then reads
+// older ones from the disk until the next round is due.
+
 import (
 	"cmp"
 	"context"
@@ -10,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // tailUploader is the state of one goroutine.
@@ -17,16 +21,21 @@ type tailUploader struct {
 	*Service
 	// lastReadLog is the last whose frames a round has read from the disk. The next round continues after it.
 	lastReadLog ids.LogID
+	// overdueLogs are those whose frames on the disk the last round has had no time for.
+	overdueLogs map[ids.LogID]bool
 }
 
 // tailRound uploads what the led logs have applied since the last round, usually as one object.
 type tailRound struct {
 	*tailUploader
 	*frameCopier
-	target *bucket.Bucket
+	target   *bucket.Bucket
+	pipeline *objectPipeline
+	// nextRoundTime ends the reads from the disk.
+	nextRoundTime time.Time
 	// ranges describes the content of the copier's object.
 	ranges []tailRange
-	// unkeptLogs have new frames that are not in memory, in the order of their IDs.
+	// unkeptLogs need frames that are not in memory, in the order of their IDs.
 	unkeptLogs []ids.LogID
 	// logErr is the first failure that has concerned only one log.
 	logErr error
@@ -35,6 +44,8 @@ type tailRound struct {
 type tailRange struct {
 	capture *capture
 	mark    sequencer.UploadMark
+	// detachedStart, unless it is nil, is the start of the detachedTail that the range belongs to.
+	detachedStart *store.Position
 }
 
 // newTailUploader returns a job that runs one tailRound.
@@ -51,11 +62,14 @@ func (s *Service) requestTails() {
 }
 
 func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) error {
-	local, startTime := u.member.Node(), time.Now()
+	local := u.member.Node()
 	if local == nil {
 		return nil
 	}
-	defer u.requestSegments()
+	round := &tailRound{
+		tailUploader: u, frameCopier: u.newFrameCopier(local), target: target, pipeline: newObjectPipeline(u.memory.total),
+		nextRoundTime: time.Now().Add(tailInterval),
+	}
 	local.StartUploadRound()
 	select {
 	case <-u.tailRequests:
@@ -63,67 +77,159 @@ func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) e
 	}
 	led := u.listLedLogs(local)
 	u.progress.keepOnly(led)
-	// The round adds the logs that are new to the table.
-	defer u.progress.setRetentions(led)
-	round := &tailRound{tailUploader: u, frameCopier: u.newFrameCopier(local), target: target}
-	for _, log := range slices.Sorted(maps.Keys(led)) {
-		if u.progress.getProgress(log).settledIndex == led[log].appliedIndex {
-			continue
-		}
-		if err := round.addLog(ctx, log, false); err != nil {
-			return err
-		}
+	err := round.addKeptLogs(ctx, led)
+	// The round has added the logs that are new to the table.
+	u.progress.setRetentions(led)
+	err = round.finishObjects(ctx, err)
+	u.requestSegments()
+	if err == nil && len(round.unkeptLogs) > 0 {
+		err = round.finishObjects(ctx, round.addUnkeptLogs(ctx))
+		u.requestSegments()
+	} else {
+		u.overdueLogs = nil
 	}
-	if err := round.putObject(ctx); err != nil {
-		return err
-	}
-	return cmp.Or(round.uploadUnkeptLogs(ctx, startTime.Add(tailInterval)), round.logErr)
+	return cmp.Or(err, round.logErr)
 }
 
-// uploadUnkeptLogs reads at least one log, and ends when the next round is due. Otherwise a busy disk would delay the other logs until
-// their frames had left the memory too.
-func (r *tailRound) uploadUnkeptLogs(ctx context.Context, nextRoundTime time.Time) error {
-	firstIndex, _ := slices.BinarySearch(r.unkeptLogs, r.lastReadLog+1)
-	for _, log := range slices.Concat(r.unkeptLogs[firstIndex:], r.unkeptLogs[:firstIndex]) {
-		r.lastReadLog = log
-		r.local.ResumeKeptFrames(log) // The log then has every frame after the capture.
-		if err := r.addLog(ctx, log, true); err != nil {
+// finishObjects puts the last object unless err is set, and waits for all.
+func (r *tailRound) finishObjects(ctx context.Context, err error) error {
+	if err == nil {
+		r.startObject(ctx)
+	}
+	return cmp.Or(r.pipeline.finish(), err)
+}
+
+func (r *tailRound) addKeptLogs(ctx context.Context, led map[ids.LogID]ledLog) error {
+	for _, log := range slices.Sorted(maps.Keys(led)) {
+		if r.progress.getProgress(log).settledIndex == led[log].appliedIndex {
+			continue
+		}
+		if err := r.addKeptFrames(ctx, log); err != nil {
 			return err
 		}
-		if len(r.tailRequests) > 0 || !time.Now().Before(nextRoundTime) {
+	}
+	return nil
+}
+
+// addKeptFrames uploads the frames of log that are in memory, and leaves the others to unkeptLogs or to segment objects. Like the
+// other methods, it returns only the errors of the object store.
+func (r *tailRound) addKeptFrames(ctx context.Context, log ids.LogID) error {
+	c, progress := r.captureProgress(log)
+	if c == nil {
+		return nil
+	}
+	mark := progress.getContiguousEnd()
+	isKept := r.local.FreeKeptFrames(log, mark.Byte)
+	switch {
+	case progress.isCovered(c, mark):
+		r.settleLog(c, progress.uploads)
+		return nil
+	case isKept || mark.Byte == c.mark.Byte:
+		return r.addRanges(ctx, tailRange{capture: c, mark: mark}, nil)
+	}
+	r.local.ResumeKeptFrames(log)
+	// Segment objects close a long gap, unless they have yet to copy the history before it.
+	if !progress.hasBacklog() || progress.isCopying() {
+		r.unkeptLogs = append(r.unkeptLogs, log)
+	}
+	if progress.hasBacklog() || progress.detached != nil || r.overdueLogs[log] {
+		return r.addDetachedFrames(ctx, c, &progress)
+	}
+	return nil
+}
+
+// addDetachedFrames continues the log's detachedTail, or begins one with its first frame in memory.
+func (r *tailRound) addDetachedFrames(ctx context.Context, c *capture, progress *logProgress) error {
+	if detached := progress.detached; detached != nil {
+		isKept := r.local.FreeKeptFrames(c.log, detached.end.Byte)
+		if progress.isCovered(c, detached.end) {
+			return nil
+		} else if isKept || detached.end.Byte == c.mark.Byte {
+			return r.addRanges(ctx, tailRange{capture: c, mark: detached.end, detachedStart: &detached.start}, nil)
+		}
+	}
+	if start, found := r.local.FindKeptStart(c.log); found && start.Byte < c.mark.Byte {
+		return r.addRanges(ctx, tailRange{capture: c, mark: createMark(start), detachedStart: &start}, nil)
+	}
+	return nil
+}
+
+// addUnkeptLogs reads at least one log or one object, and ends when the next round is due. Otherwise a busy disk would delay the other
+// logs until their frames had left the memory too.
+func (r *tailRound) addUnkeptLogs(ctx context.Context) error {
+	firstIndex, _ := slices.BinarySearch(r.unkeptLogs, r.lastReadLog+1)
+	logs := slices.Concat(r.unkeptLogs[firstIndex:], r.unkeptLogs[:firstIndex])
+	r.overdueLogs = nil
+	for index, log := range logs {
+		r.lastReadLog = log
+		if err := r.addUnkeptFrames(ctx, log); err != nil {
+			return err
+		}
+		if r.isNextRoundDue() {
+			r.overdueLogs = map[ids.LogID]bool{}
+			for _, overdue := range logs[index:] {
+				r.overdueLogs[overdue] = true
+			}
 			break
 		}
 	}
-	return r.putObject(ctx)
+	return nil
 }
 
-// addLog returns only the errors of the object store. Unless mayRead, it leaves a log whose new frames are not in memory to unkeptLogs.
-func (r *tailRound) addLog(ctx context.Context, log ids.LogID, mayRead bool) error {
-	c, err := captureLog(r.local, log)
+func (r *tailRound) isNextRoundDue() bool {
+	return len(r.tailRequests) > 0 || !time.Now().Before(r.nextRoundTime)
+}
+
+// addUnkeptFrames continues the contiguous ranges of log, up to its detachedTail or else to its end.
+func (r *tailRound) addUnkeptFrames(ctx context.Context, log ids.LogID) error {
+	c, progress := r.captureProgress(log)
 	if c == nil {
-		r.recordLogError(log, err)
 		return nil
 	}
-	progress := r.progress.addCapture(c)
-	mark := progress.uploads.GetEnd()
-	isKept := r.local.FreeKeptFrames(log, mark.Byte)
-	if c.isCoveredBy(mark) && mark.Index >= progress.unansweredIndex {
-		r.settleLog(c, progress.uploads)
-		return nil
-	} else if !isKept && !mayRead && mark.Byte < c.mark.Byte && !progress.hasBacklog() {
-		r.unkeptLogs = append(r.unkeptLogs, log)
-		return nil
-	}
-	for !progress.hasBacklog() && mark != c.mark {
-		mark, err = r.copyRange(ctx, c, getPosition(mark))
+	if progress.hasBacklog() && progress.getContiguousEnd().Byte < c.former.EndByte {
+		formerEnd, err := findFormerEnd(r.local, c)
 		if err != nil {
 			r.recordLogError(log, err)
 			return nil
 		}
-		r.ranges = append(r.ranges, tailRange{capture: c, mark: mark})
+		progress = r.recordUpload(r.local, c, sequencer.Uploads{Tail: createMark(formerEnd)})
+	}
+	mark := progress.getContiguousEnd()
+	if progress.detached != nil {
+		c = c.limitToMark(createMark(progress.detached.start))
+	}
+	if progress.history != c.history || !c.mark.IsAfter(mark) {
+		return nil
+	}
+	return r.addRanges(ctx, tailRange{capture: c, mark: mark}, r.isNextRoundDue)
+}
+
+// captureProgress returns a nil capture if the log has nothing to upload, or cannot be read.
+func (r *tailRound) captureProgress(log ids.LogID) (*capture, logProgress) {
+	c, err := captureLog(r.local, log)
+	if c == nil {
+		r.recordLogError(log, err)
+		return nil, logProgress{}
+	}
+	return c, r.progress.addCapture(c)
+}
+
+// addRanges adds the ranges of a capture that follow last. mustYield, unless it is nil, can end it after each object.
+func (r *tailRound) addRanges(ctx context.Context, last tailRange, mustYield func() bool) (err error) {
+	for c := last.capture; last.mark != c.mark; {
+		if err := r.pipeline.reserveMemory(ctx, r.memory.objectBytes); err != nil {
+			return err
+		}
+		last.mark, err = r.copyRange(ctx, c, getPosition(last.mark))
+		if err != nil {
+			r.recordLogError(c.log, err)
+			return nil
+		}
+		r.ranges = append(r.ranges, last)
 		if r.isFull() {
-			if err := r.putObject(ctx); err != nil {
-				return err
+			r.startObject(ctx)
+			if mustYield != nil && mustYield() {
+				break
 			}
 		}
 	}
@@ -147,22 +253,35 @@ func (r *tailRound) recordLogError(log ids.LogID, err error) {
 	r.logErr = cmp.Or(r.logErr, wrapReadError(log, err))
 }
 
-func (r *tailRound) putObject(ctx context.Context) error {
+// startObject begins the upload of the copier's object, unless that has no range.
+func (r *tailRound) startObject(ctx context.Context) {
 	if len(r.ranges) == 0 {
-		return nil
+		return
 	}
-	if err := r.target.PutTail(ctx, r.member.NodeID(), &r.builder); err != nil {
-		for _, failed := range r.ranges {
-			r.progress.updateProgress(failed.capture.log, failed.capture.history, func(p *logProgress) {
-				p.unansweredIndex = max(p.unansweredIndex, failed.mark.Index)
-			})
-		}
-		return err
-	}
-	for _, uploaded := range r.ranges {
-		r.recordUpload(r.local, uploaded.capture, sequencer.Uploads{Tail: uploaded.mark})
-		r.local.FreeKeptFrames(uploaded.capture.log, uploaded.mark.Byte)
-	}
+	builder, ranges := r.takeBuilder(), r.ranges
 	r.ranges = nil
-	return nil
+	for _, sent := range ranges {
+		r.progress.updateProgress(sent.capture.log, sent.capture.history, func(p *logProgress) { p.sentIndex = max(p.sentIndex, sent.mark.Index) })
+	}
+	var name string
+	r.pipeline.startPut(func() (err error) {
+		name, err = r.target.PutTail(ctx, r.member.NodeID(), builder)
+		return err
+	}, func() {
+		r.ownTails.addTail(name, ranges)
+		for _, uploaded := range ranges {
+			r.acknowledgeRange(uploaded)
+		}
+	})
+}
+
+func (r *tailRound) acknowledgeRange(uploaded tailRange) {
+	c := uploaded.capture
+	if uploaded.detachedStart == nil {
+		r.recordUpload(r.local, c, sequencer.Uploads{Tail: uploaded.mark})
+	} else {
+		r.progress.updateProgress(c.log, c.history, func(p *logProgress) { p.addDetachedRange(*uploaded.detachedStart, uploaded.mark) })
+		r.recordUpload(r.local, c, sequencer.Uploads{}) // Segment objects may have closed the gap meanwhile.
+	}
+	r.local.FreeKeptFrames(c.log, uploaded.mark.Byte)
 }

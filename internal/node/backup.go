@@ -41,6 +41,11 @@ func (n *Node) StartUploadRound() { n.engine.StartUploadRound() }
 // ResumeKeptFrames is that of engine.Engine.
 func (n *Node) ResumeKeptFrames(log ids.LogID) { n.engine.ResumeKeptFrames(log) }
 
+// FindKeptStart is that of engine.Engine.
+func (n *Node) FindKeptStart(log ids.LogID) (start store.Position, found bool) {
+	return n.engine.FindKeptStart(log)
+}
+
 // FreeKeptFrames is that of engine.Engine.
 func (n *Node) FreeKeptFrames(log ids.LogID, fromByte uint64) (hasRest bool) {
 	return n.engine.FreeKeptFrames(log, fromByte)

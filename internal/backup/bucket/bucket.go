@@ -35,10 +35,9 @@ type Bucket struct {
 	options   envelope.Options
 	clusterID string
 
-	blocks   blockCache
-	ownTails ownTails
-	mutex    sync.Mutex
-	objects  map[string]*envelope.Object
+	blocks  blockCache
+	mutex   sync.Mutex
+	objects map[string]*envelope.Object
 }
 
 // New returns the backup of the cluster clusterID in store. It sends no request.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -66,6 +67,9 @@ type Builder struct {
 // Size returns the bytes of the content.
 func (b *Builder) Size() int { return len(b.content) + len(b.entries)*entryBytes }
 
+// Grow makes room for sizeBytes of further content.
+func (b *Builder) Grow(sizeBytes int) { b.content = slices.Grow(b.content, sizeBytes) }
+
 // AddFrames adds chunk, whose End is set, to the last range if it continues that, and otherwise begins a range.
 func (b *Builder) AddFrames(log ids.LogID, history History, captureTime time.Time, chunk store.Chunk) {
 	last := len(b.entries) - 1
@@ -96,13 +100,9 @@ func (b *Builder) takeContent() []byte {
 }
 
 // PutTail uploads the content of builder as a tail object of node, and empties builder even after an error.
-func (b *Bucket) PutTail(ctx context.Context, node ids.NodeID, builder *Builder) error {
-	name := b.createTailName(node, time.Now().UnixNano())
-	err := b.putObject(ctx, name, builder.takeContent())
-	if err == nil {
-		b.ownTails.addTail(name)
-	}
-	return err
+func (b *Bucket) PutTail(ctx context.Context, node ids.NodeID, builder *Builder) (name string, err error) {
+	name = b.createTailName(node, time.Now().UnixNano())
+	return name, b.putObject(ctx, name, builder.takeContent())
 }
 
 // PutSegment is PutTail for a segment object. builder must have one range. It reads the frames back, because a new

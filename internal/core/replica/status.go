@@ -64,7 +64,7 @@ type Status struct {
 	Gaps sequencer.Gaps
 	// Settings are those that the log has committed, or the zero value until its present history has begun.
 	Settings sequencer.Settings
-	// UploadedOffset is the end of the records that the log knows to be in the object store.
+	// UploadedOffset is the end of the records that a restore would return, as far as the log knows.
 	UploadedOffset uint64
 	// FormerUploads is sequencer.State.FormerUploads.
 	FormerUploads sequencer.UploadedHistory
@@ -184,7 +184,7 @@ func (r *Replica) Status() Status {
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()
-		status.UploadedOffset = r.state.Uploads().GetEnd().Offset
+		status.UploadedOffset = r.state.Uploads().GetRestorableEnd().Offset
 		status.KeyUpload = r.state.PlanKeyUpload()
 	}
 	if r.apply.isApplying {

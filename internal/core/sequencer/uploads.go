@@ -30,7 +30,8 @@ func (m UploadMark) IsAfter(other UploadMark) bool {
 
 // Uploads describes the objects of the log's present history.
 type Uploads struct {
-	// Segment objects reach Segment without a gap, and tail objects continue from there to Tail.
+	// Segment objects reach Segment without a gap, and tail objects continue from there to Tail. While the log copies
+	// a former history, that has the records in between.
 	Tail, Segment UploadMark
 	// TailStartTime is the leader's wall clock, in Unix nanoseconds, since which HasUncoveredTail holds for this Segment.
 	TailStartTime int64
@@ -47,6 +48,14 @@ func (u Uploads) GetEnd() UploadMark {
 		return u.Tail
 	}
 	return u.Segment
+}
+
+// GetRestorableEnd returns the last state that a restore would return. Segment objects beyond it lack a checkpoint.
+func (u Uploads) GetRestorableEnd() UploadMark {
+	if u.Segment.Index == 0 {
+		return u.Tail
+	}
+	return u.GetEnd()
 }
 
 // Merge returns u with each mark of other that is later, as of the wall clock now. No mark ever moves back.

@@ -146,6 +146,20 @@ func (e *Engine) FreeKeptFrames(id ids.LogID, fromByte uint64) (hasRest bool) {
 	return hasRest
 }
 
+// FindKeptStart returns the position of the first kept frame of log id.
+func (e *Engine) FindKeptStart(id ids.LogID) (start store.Position, found bool) {
+	kept := e.findKeptFrames(id)
+	if kept == nil {
+		return start, false
+	}
+	kept.mutex.Lock()
+	defer kept.mutex.Unlock()
+	if len(kept.chunks) == 0 {
+		return start, false
+	}
+	return kept.chunks[0].Start, true
+}
+
 // ResumeKeptFrames makes log id keep its next frames again, if it has found the budget full.
 func (e *Engine) ResumeKeptFrames(id ids.LogID) {
 	if kept := e.findKeptFrames(id); kept != nil {
