@@ -27,6 +27,12 @@ type ledLog struct {
 	nextOffset, uploadedOffset uint64
 	retention                  sequencer.Retention
 	keyUpload                  sequencer.KeyUpload
+	firstOffset                uint64
+}
+
+// lacksKeyObjects reports whether a new history has yet to upload the keys of removed records, which no frame can supply.
+func (l ledLog) lacksKeyObjects() bool {
+	return l.keyUpload.Start < min(l.keyUpload.End, l.firstOffset)
 }
 
 func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
@@ -39,7 +45,9 @@ func (s *Service) listLedLogs(local *node.Node) map[ids.LogID]ledLog {
 	led := make(map[ids.LogID]ledLog, len(logs))
 	if len(logs) > 0 {
 		local.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
-			led[log] = ledLog{status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset, status.Settings.Retention, status.KeyUpload}
+			led[log] = ledLog{
+				status.Term, status.AppliedIndex, status.NextOffset, status.UploadedOffset, status.Settings.Retention, status.KeyUpload, status.FirstOffset,
+			}
 		})
 	}
 	return led

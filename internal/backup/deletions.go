@@ -160,8 +160,8 @@ func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids
 	if c == nil {
 		return false, err
 	}
-	// A new history has yet to upload the keys of removed records. The keyUploader does that, and reports its failures.
-	if status.KeyUpload.Start < min(status.KeyUpload.End, c.firstOffset) {
+	// The keyUploader uploads them, and reports its failures.
+	if (ledLog{keyUpload: status.KeyUpload, firstOffset: c.firstOffset}).lacksKeyObjects() {
 		return false, nil
 	}
 	c.unapplied = unapplied

@@ -242,14 +242,14 @@ func (t *progressTable) hasDueSegment(now time.Time) bool {
 	return false
 }
 
-// finishSegment keeps a log whose uploads fail from excluding the others.
+// finishSegment keeps a log whose uploads fail from excluding the others, and one that is requested often from getting small objects.
 func (t *progressTable) finishSegment(log ids.LogID, now time.Time, readErr error, isComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if progress := t.logs[log]; progress != nil {
-		progress.isUploadingSegment, progress.segmentTime = false, now
-		if !isComplete {
-			progress.segmentTime = now.Add(tailInterval / 2)
+		progress.isUploadingSegment, progress.segmentTime = false, now.Add(tailInterval/2)
+		if isComplete && progress.endByte > progress.uploads.Segment.Byte+segmentBytes {
+			progress.segmentTime = now
 		}
 		progress.readErr = readErr
 	}

@@ -12,7 +12,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
@@ -112,9 +111,8 @@ func (s *Service) GetStatus() *weirv1.NodeBackupStatus {
 	led := s.listLedLogs(local)
 	status.LedLogCount = uint32(len(led))
 	for log, state := range led {
-		if offset := max(state.uploadedOffset, s.progress.getProgress(log).uploads.GetRestorableEnd().Offset); offset < state.nextOffset {
+		if age, isPending := s.findPendingAge(local, log, state); isPending {
 			status.PendingLogCount++
-			age := time.Since(s.pendingTimes.findTime(local, log, offset, state.nextOffset))
 			status.OldestPendingSeconds = max(status.OldestPendingSeconds, age.Seconds())
 		}
 	}
@@ -159,50 +157,4 @@ func (s *Service) GetRecentStatus() *weirv1.NodeBackupStatus {
 		status.OldestPendingSeconds += max(time.Since(sample.time)-statusInterval, 0).Seconds()
 	}
 	return status
-}
-
-// pendingTimeCache has the timestamp of the first record of each log that is not uploaded.
-type pendingTimeCache struct {
-	records sync.Map
-}
-
-type pendingRecord struct {
-	offset uint64
-	time   time.Time
-	// The log has ended at endOffset at endTime, which is monotonic. No record from there on is older, whatever its timestamp.
-	endOffset uint64
-	endTime   time.Time
-}
-
-// findTime returns the timestamp of the first record from offset on. For one that it cannot read, which is usually one that is
-// not applied yet, it returns the time of the first call.
-// nextOffset is the end of the log.
-func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset, nextOffset uint64) time.Time {
-	cached, found := c.records.Load(log)
-	former, _ := cached.(pendingRecord)
-	if found && former.offset == offset {
-		return former.time
-	}
-	pending := pendingRecord{offset: offset, time: time.Now(), endOffset: nextOffset, endTime: time.Now()}
-	// The age then grows with the monotonic clock, whatever steps the wall clock makes.
-	if timestamp, found := local.FindTimestamp(log, offset); found {
-		pending.time = pending.time.Add(-max(time.Duration(local.ReadWallClock()-timestamp), 0))
-	}
-	earliestTime := former.endTime
-	if found && offset < former.endOffset {
-		earliestTime, pending.endOffset, pending.endTime = former.time, former.endOffset, former.endTime
-	}
-	if pending.time.Before(earliestTime) {
-		pending.time = earliestTime
-	}
-	c.records.Store(log, pending)
-	return pending.time
-}
-
-func (c *pendingTimeCache) keepOnly(led map[ids.LogID]ledLog) {
-	for log := range c.records.Range {
-		if led[log.(ids.LogID)] == (ledLog{}) {
-			c.records.Delete(log)
-		}
-	}
 }

@@ -137,7 +137,7 @@ func (r *Replica) findSettingsTime(now time.Duration) time.Duration {
 		return NoDeadline
 	case r.hasNewerSettings(), r.state.IsUpgraded() && r.needsHistory():
 		return now
-	case r.state.IsUpgraded() || r.state.NextOffset() == 0:
+	case r.state.IsUpgraded() || (r.state.NextOffset() == 0 && r.state.CursorBytes() == 0):
 		return NoDeadline
 	}
 	if m.upgradeTime == 0 {

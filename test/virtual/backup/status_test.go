@@ -145,3 +145,44 @@ func TestRestoreReturnsNoCursorValueThatWasUndone(t *testing.T) {
 		require.Equal(t, []string{"moved=10"}, cursors)
 	})
 }
+
+func TestStatusCountsPendingCursorsAndKeys(t *testing.T) {
+	withoutStore := func(settings *config.Node) { settings.ObjectStore.URL = "" }
+	runWithBackup(t, virtual.Options{Configure: withoutStore}, func(t *testing.T, c *virtual.Cluster) {
+		storeTrimmedKeys(t, c)
+		injectFault(c, "/keys/", storetest.Hang)
+		for _, node := range c.Nodes {
+			restartWithStore(node, virtual.ObjectStoreURL)
+		}
+		time.Sleep(time.Minute) // The age counts from the last change of the leader, which balancing may cause.
+		description := describeLog(t, c, keyedLog)
+		require.Equal(t, description.NextOffset, description.UploadedOffset)
+		require.Greater(t, getStatus(t, c).OldestPendingSeconds, maxLoss.Seconds(), "keys")
+		c.ObjectStore.SetFault(storetest.Forward)
+		time.Sleep(time.Minute)
+		require.Zero(t, getStatus(t, c).PendingLogCount)
+
+		c.ObjectStore.SetFault(storetest.Hang)
+		require.NoError(t, c.Client.SetCursor(t.Context(), keyedLog, "ledger", description.NextOffset))
+		time.Sleep(2 * maxLoss)
+		require.Greater(t, getStatus(t, c).OldestPendingSeconds, maxLoss.Seconds(), "cursor")
+	})
+}
+
+func TestKeysOfManyLogsFollowTheirFirstCheckpointWithinSeconds(t *testing.T) {
+	withoutStore := func(settings *config.Node) { settings.ObjectStore.URL = "" }
+	runWithBackup(t, virtual.Options{NodeCount: 1, Configure: withoutStore}, func(t *testing.T, c *virtual.Cluster) {
+		const logCount = 60
+		for index := range logCount {
+			request := &weirv1.CreateLogsRequest{Names: []string{fmt.Sprint("log-", index)}, ReplicaCount: 1, Settings: &weirv1.LogSettings{RetentionMs: 3000}}
+			_, err := c.Admin().CreateLogs(t.Context(), request)
+			require.NoError(t, err)
+			appendValues(t, c, request.Names[0], 0, 1, 100)
+		}
+		time.Sleep(30 * time.Second)
+		delayPuts(c, "/keys/", time.Second)
+		restartWithStore(c.Nodes[0], virtual.ObjectStoreURL)
+		time.Sleep(maxLoss)
+		require.Len(t, selectObjects(c, "/keys/"), logCount)
+	})
+}

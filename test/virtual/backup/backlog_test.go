@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+const (
+	// backlogRecordCount records exceed the 60 MiB up to which tail objects take a backlog.
+	backlogRecordCount = 170
+	backlogValueBytes  = 400_000
+)
+
+// runWithBacklog uses the default size of segments.
+func runWithBacklog(t *testing.T, options virtual.Options, url string, test func(*testing.T, *virtual.Cluster)) {
+	options.Configure = func(settings *config.Node) { settings.SegmentBytes, settings.ObjectStore.URL = 64*config.MiB, url }
+	runWithBackup(t, options, test)
+}
+
+func appendLargeValues(t *testing.T, c *virtual.Cluster, log string, count int, interval time.Duration) {
+	for number := range count {
+		nextTime := time.Now().Add(interval)
+		_, err := c.Client.Append(t.Context(), log, client.Record{Value: []byte(createValue(log, number, backlogValueBytes))})
+		require.NoError(t, err)
+		time.Sleep(time.Until(nextTime))
+	}
+}
+
+// delayPuts lets each PUT of an object in directory take duration.
+func delayPuts(c *virtual.Cluster, directory string, duration time.Duration) {
+	injectFault(c, directory, func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+		if request.Method == http.MethodPut {
+			time.Sleep(duration)
+		}
+		storetest.Forward(writer, request, upstream)
+	})
+}
+
+func planRestoredEnd(t *testing.T, c *virtual.Cluster, log string) uint64 {
+	plan, err := c.Admin().Restore(t.Context(), &weirv1.RestoreRequest{ObjectStore: virtual.ObjectStoreURL, Log: log, NewName: "copy"})
+	require.NoError(t, err)
+	return plan.Logs[0].NextOffset
+}
+
+// The log gets 8 MB/s, and one object of 800 KB at a time would carry 5.3 MB/s.
+func TestBusyLogIsUploadedConcurrently(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 1}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
+		const interval = 50 * time.Millisecond
+		c.CreateLogs(1, "log")
+		verifyBackup(t, c)
+		delayPuts(c, "/backups/", 150*time.Millisecond)
+		appendLargeValues(t, c, "log", 600, interval)
+		description := describeLog(t, c, "log")
+		injectFault(c, "/backups/", rejectWrites)
+		restoredEnd := planRestoredEnd(t, c, "log")
+		require.GreaterOrEqual(t, restoredEnd, description.UploadedOffset)
+		require.Less(t, time.Duration(description.NextOffset-restoredEnd)*interval, maxLoss)
+	})
+}
+
+func TestUploadedOffsetCountsOnlyWhatARestoreReturns(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 1}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 1, 100)
+		verifyBackup(t, c)
+		c.ObjectStore.SetFault(rejectWrites)
+		startTime := time.Now()
+		appendLargeValues(t, c, "log", backlogRecordCount, 0)
+		time.Sleep(maxLoss)
+		var putCount atomic.Int64
+		c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+			if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/backups/") && putCount.Add(1) > 20 {
+				rejectWrites(writer, request, upstream)
+			} else {
+				storetest.Forward(writer, request, upstream)
+			}
+		})
+		time.Sleep(2 * maxLoss)
+		require.NotEmpty(t, listSegmentObjects(t, c, "log"))
+		require.Equal(t, planRestoredEnd(t, c, "log"), describeLog(t, c, "log").UploadedOffset)
+		require.InDelta(t, time.Since(startTime).Seconds(), getStatus(t, c).OldestPendingSeconds, 1)
+		c.ObjectStore.SetFault(storetest.Forward)
+		verifyBackup(t, c)
+	})
+}

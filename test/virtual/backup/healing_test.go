@@ -1,0 +1,52 @@
+package backup
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func TestLostOrDamagedTailIsReplaced(t *testing.T) {
+	for name, change := range map[string]func(c *virtual.Cluster, key string, content []byte){
+		"damaged": func(c *virtual.Cluster, key string, content []byte) {
+			content[100] ^= 1
+			c.ObjectStore.SetObject(key, content)
+		},
+		"lost with a restart": func(c *virtual.Cluster, key string, _ []byte) {
+			c.ObjectStore.SetObject(key, nil)
+			for _, node := range c.Nodes {
+				node.Kill()
+				node.Start()
+			}
+		},
+		"lost with its node": func(c *virtual.Cluster, key string, _ []byte) {
+			c.ObjectStore.SetObject(key, nil)
+			c.FindLeader("log").Kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+				c.CreateLogs(3, "log")
+				for round := range 2 {
+					appendValues(t, c, "log", round*10, round*10+10, 100)
+					verifyBackup(t, c)
+				}
+				tails := selectObjects(c, "/tails/")
+				key := slices.Max(slices.Collect(maps.Keys(tails)))
+				change(c, key, slices.Clone(tails[key]))
+				appendValues(t, c, "log", 20, 30, 100)
+				time.Sleep(2 * time.Minute)
+				c.Destroy()
+				successor := c.StartSuccessor()
+				restore(t, successor, &weirv1.RestoreRequest{})
+				require.Len(t, readValues(t, successor, "log"), 30)
+			})
+		})
+	}
+}
