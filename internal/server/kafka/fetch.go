@@ -62,6 +62,9 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 	waitContext, cancel := context.WithTimeout(ctx, min(convertMilliseconds(request.MaxWaitMillis), maxFetchWait))
 	defer cancel()
 	fetch.dropUnconfirmedPartitions(ctx)
+	if len(fetch.reads) > 0 {
+		sender.leaderSearch.servedLog = fetch.reads[0].Log
+	}
 	fetch.maxBytes = min(max(int(request.MaxBytes), 1), maxFetchBytes)
 	for {
 		hasBudget := fetch.readPartitions(ctx, fetch.maxBytes-fetch.sizeBytes)

@@ -29,6 +29,8 @@ var errNoBootstrap = errors.New("the node reaches no majority and knows no leade
 type leaderSearch struct {
 	// hasFailed is true if the previous Metadata response had no leader, and a suspected node may know one.
 	hasFailed bool
+	// servedLog is 0, or the last log in which the connection has produced or fetched.
+	servedLog ids.LogID
 }
 
 // isIsolated reports whether localNode suspects half of the cluster.
@@ -144,7 +146,9 @@ func (s *Server) checkLeaderSearch(sender *call, request *kmsg.MetadataRequest, 
 		return errIsolated
 	}
 	search.hasFailed = len(listPossibleLeaders(metadata)) > 0
-	if isRepeated && search.hasFailed {
+	// librdkafka asks for one topic at a time. A close would interrupt its other partitions, for up to 10 s.
+	isInUse := search.servedLog != 0 && sender.node.Leader(search.servedLog) == s.config.Cluster.NodeID()
+	if isRepeated && search.hasFailed && !isInUse {
 		return errIsolated
 	}
 	return nil

@@ -114,6 +114,9 @@ func (c *connection) startProduce(
 		for index := range pending.partitions {
 			partition := &pending.partitions[index]
 			partition.result.Err = c.gaps.convertGap(state, partition)
+			if partition.result.Err == nil {
+				c.leaderSearch.servedLog = partition.log
+			}
 		}
 		failure := pending.fillResponse(sender.node, state)
 		if !needsResponse {

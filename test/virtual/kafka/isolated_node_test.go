@@ -280,3 +280,26 @@ func TestMetadataRequestOfAJoinSurvivesTheEndOfAnIsolation(t *testing.T) {
 		knownbug.ExpectFailure(t, "connect-4", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+// librdkafka asks every second for the metadata of only its unavailable topic.
+func TestLogWithoutAMajorityInterruptsNoConnectionThatServesAnother(t *testing.T) {
+	runWithTopic(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		c.CreateLogs(5, "a")
+		replicas := c.FindReplicas(topicName)
+		replicas[0].Kill()
+		replicas[1].Kill()
+		time.Sleep(5 * time.Second)
+		for _, useConnection := range []func(broker) int16{
+			func(b broker) int16 {
+				return b.produce(newProduceRequest("a", 0, encodeBatch(newBatch("value")))).ErrorCode
+			},
+			func(b broker) int16 { return b.fetch(newFetchRequest("a", 0)).ErrorCode },
+		} {
+			b := connectBroker(t, c, c.FindLeader("a"))
+			requireCode(t, nil, useConnection(b))
+			for range 3 {
+				requireCode(t, kerr.LeaderNotAvailable, b.getMetadata(topicName).Topics[0].Partitions[0].ErrorCode)
+			}
+		}
+	})
+}

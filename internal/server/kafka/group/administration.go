@@ -42,7 +42,7 @@ func (s *Service) ListGroups(
 		if localNode, _ := c.findLedLog(); localNode == nil && leaders[index] != s.config.Cluster.NodeID() {
 			continue
 		}
-		err := c.runLocked(func(context.Context) error {
+		err := c.runLocked(func() error {
 			for _, name := range slices.Sorted(maps.Keys(c.groups)) {
 				if g := c.groups[name]; isSelected[g.Phase] && s.hasGroupRight(client, catalog.RightMonitor, g) {
 					response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{

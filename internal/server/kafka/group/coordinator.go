@@ -17,7 +17,8 @@ const StorageTimeout = 5 * time.Second
 type coordinator struct {
 	config  *Config
 	logName string
-	// lock guards the other fields. It is held while a group is stored, so that no request sees an unstored state.
+	queue   updateQueue
+	// lock guards the fields below. It is held while a group is stored, so that no request sees an unstored state.
 	lock *semaphore.Weighted
 	log  groupLog
 	// groups is nil unless the log is loaded. It has no dead group.
@@ -45,29 +46,61 @@ func (c *coordinator) findLedLog() (Node, ids.LogID) {
 	return localNode, log.ID
 }
 
-// runLocked calls action once the groups include all that was stored before the call. A caller that goes away must
-// not interrupt a write, which would unload the other groups, so ctx has only StorageTimeout.
-func (c *coordinator) runLocked(action func(ctx context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), StorageTimeout)
-	defer cancel()
-	var current history
-	var endOffset uint64
-	var leadershipErr error = kerr.NotCoordinator
-	if localNode, log := c.findLedLog(); localNode != nil {
-		current, endOffset, leadershipErr = fetchEnd(ctx, localNode, log)
+// logPosition is the result of fetchEnd.
+type logPosition struct {
+	history
+	endOffset uint64
+	err       error
+}
+
+// newStorageContext limits one step on the group log. A caller that goes away must not interrupt a write, and neither must its wait for
+// the lock shorten one, because a failed write unloads all groups.
+func newStorageContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), StorageTimeout)
+}
+
+func (c *coordinator) fetchPosition() (position logPosition) {
+	localNode, log := c.findLedLog()
+	if localNode == nil {
+		return logPosition{err: kerr.NotCoordinator}
 	}
-	_ = c.lock.Acquire(context.Background(), 1) // It cannot fail, and every holder has a deadline.
-	defer c.lock.Release(1)
-	if leadershipErr != nil || c.isClosed {
+	ctx, cancel := newStorageContext()
+	defer cancel()
+	position.history, position.endOffset, position.err = fetchEnd(ctx, localNode, log)
+	return position
+}
+
+// hasLoaded reports whether the groups include all that was stored before position.
+func (c *coordinator) hasLoaded(position logPosition) bool {
+	return position.err == nil && c.groups != nil && position.history == c.log.history && position.endOffset <= c.log.nextOffset
+}
+
+// loadPosition makes hasLoaded true, or returns NOT_COORDINATOR.
+func (c *coordinator) loadPosition(position logPosition) error {
+	switch {
+	case position.err != nil || c.isClosed:
 		c.unloadGroups()
 		return kerr.NotCoordinator
+	case c.hasLoaded(position):
+		return nil
 	}
-	if c.groups == nil || current != c.log.history || endOffset > c.log.nextOffset {
-		if err := c.loadGroups(ctx, current); err != nil {
-			return c.handleStorageError(err)
-		}
+	ctx, cancel := newStorageContext()
+	defer cancel()
+	if err := c.loadGroups(ctx, position.history); err != nil {
+		return c.handleStorageError(err)
 	}
-	return action(ctx)
+	return nil
+}
+
+// runLocked calls action once the groups include all that was stored before the call.
+func (c *coordinator) runLocked(action func() error) error {
+	position := c.fetchPosition()
+	_ = c.lock.Acquire(context.Background(), 1) // It cannot fail, and each step of a holder has a deadline.
+	defer c.lock.Release(1)
+	if err := c.loadPosition(position); err != nil {
+		return err
+	}
+	return action()
 }
 
 func (c *coordinator) loadGroups(ctx context.Context, current history) (err error) {
@@ -102,48 +135,6 @@ func (c *coordinator) handleStorageError(err error) error {
 	c.config.Logger.Warn("consumer groups are unloaded after an error of their log", "log", c.logName, "error", err)
 	c.unloadGroups()
 	return kerr.NotCoordinator
-}
-
-// updateGroup calls change on the group, which is empty if it does not exist. It then stores the group if needed, and
-// answers the requests that need wait no longer. change may grow the group by up to freeBytes.
-func (c *coordinator) updateGroup(name string, change func(g *group, freeBytes int) error) error {
-	return c.runLocked(func(ctx context.Context) error {
-		g := c.groups[name]
-		previousBytes := 0
-		if g == nil {
-			g = newGroup()
-		} else {
-			previousBytes = g.computeBytes()
-		}
-		g.advancePhase(time.Now()) // The timer may be late.
-		changeErr := change(g, max(c.config.LimitBytes/logCount-c.usedBytes, 0))
-		g.advancePhase(time.Now())
-		c.usedBytes -= previousBytes
-		if g.isDead() {
-			delete(c.groups, name)
-		} else {
-			c.groups[name] = g
-			c.usedBytes += g.computeBytes()
-		}
-		c.resetTimer(name, g)
-		if err := c.storeIfNeeded(ctx, name, g); err != nil {
-			g.sendReplies(kerr.NotCoordinator)
-			return c.handleStorageError(err)
-		}
-		g.sendReplies(nil)
-		return changeErr
-	})
-}
-
-func (c *coordinator) storeIfNeeded(ctx context.Context, name string, g *group) error {
-	if !g.needsStore {
-		return nil
-	}
-	g.needsStore = false
-	if err := c.log.storeGroup(ctx, name, g); err != nil {
-		return err
-	}
-	return c.log.advanceCompaction(ctx, c.groups, c.usedBytes)
 }
 
 func (c *coordinator) resetTimer(name string, g *group) {

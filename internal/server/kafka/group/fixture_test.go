@@ -34,6 +34,8 @@ const (
 type fakeCluster struct {
 	t     *testing.T
 	state *catalog.State
+	// commitDuration is the time of each append.
+	commitDuration time.Duration
 
 	mutex       sync.Mutex
 	records     []record.Stored
@@ -83,16 +85,21 @@ func (c *fakeCluster) runBeforeWrite() {
 	}
 }
 
-func (c *fakeCluster) Append(_ context.Context, request node.Append) (node.AppendResult, error) {
+func (c *fakeCluster) Append(ctx context.Context, request node.Append) (node.AppendResult, error) {
 	c.runBeforeWrite()
+	time.Sleep(c.commitDuration)
+	if ctx.Err() != nil {
+		return node.AppendResult{}, ctx.Err()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	offset := uint64(len(c.records))
 	if request.ExpectedOffset != nil && *request.ExpectedOffset != offset {
 		return node.AppendResult{Err: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "offset")}, nil
 	}
-	appended := record.Record{Key: request.Records[0].Key, Value: request.Records[0].Value}
-	c.records = append(c.records, record.Stored{Record: appended, Offset: offset})
+	for _, appended := range request.Records {
+		c.records = append(c.records, record.Stored{Record: record.Record{Key: appended.Key, Value: appended.Value}, Offset: uint64(len(c.records))})
+	}
 	return node.AppendResult{Offset: offset}, nil
 }
 

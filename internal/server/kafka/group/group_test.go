@@ -171,7 +171,7 @@ func TestCompactionBoundsTheLogAndKeepsEveryGroup(t *testing.T) {
 			addMember(t, temporary)
 			require.NoError(t, temporary.sendLeave())
 			listed := cluster.startService().selectCoordinator(testGroup)
-			require.NoError(t, listed.runLocked(func(context.Context) error { return nil }))
+			require.NoError(t, listed.runLocked(func() error { return nil }))
 			require.Len(t, listed.groups, 2)
 		}
 		require.Less(t, len(cluster.records[cluster.firstOffset:]), len(cluster.records)/5)

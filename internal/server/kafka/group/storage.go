@@ -146,42 +146,70 @@ func (g *group) selectStoredState() *group {
 	return &stored
 }
 
-// storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
-func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
+// encodeGroup returns the records that store g.
+func (l *groupLog) encodeGroup(name string, g *group) (records []*weirv1.Record, err error) {
 	stored, version := storedGroup{group: g.selectStoredState()}, byte(formatVersion1)
 	if len(g.deletions) > 0 {
 		stored.Deletions, version = g.deletions, formatVersion
 	}
 	text, err := json.Marshal(stored)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	remainder := snappy.Encode(nil, text)
 	for flags := byte(flagFirstPart); len(remainder) > 0; flags = 0 {
-		part := remainder[:min(len(remainder), l.maxAppendBytes-recordOverheadBytes)]
+		part := remainder[:min(len(remainder), l.maxAppendBytes-recordOverheadBytes-len(name))]
 		remainder = remainder[len(part):]
 		if len(remainder) == 0 {
 			flags |= flagLastPart
 		}
-		result, err := l.node.Append(ctx, node.Append{
-			Log: l.log, ExpectedOffset: new(l.nextOffset), RecoveryGeneration: l.recoveryGeneration,
-			Records: []*weirv1.Record{{Key: []byte(name), Value: append([]byte{version, flags}, part...)}},
-		})
-		if err == nil {
-			err = result.Err
-		}
+		records = append(records, &weirv1.Record{Key: []byte(name), Value: append([]byte{version, flags}, part...)})
+	}
+	return records, nil
+}
+
+// storeGroups uses as few appends as it can. It fails if another coordinator has written to the log. After any error, l must not
+// be used again.
+func (l *groupLog) storeGroups(groups map[string]*group) error {
+	var batch []*weirv1.Record
+	batchBytes := 0
+	for name, g := range groups {
+		records, err := l.encodeGroup(name, g)
 		if err != nil {
 			return err
 		}
-		l.nextOffset = result.Offset + 1
-		l.writtenBytes += recordOverheadBytes + len(part)
+		for _, record := range records {
+			sizeBytes := recordOverheadBytes + len(record.Value) - partHeaderBytes
+			if batchBytes+sizeBytes+len(name) > l.maxAppendBytes {
+				if err := l.appendRecords(batch); err != nil {
+					return err
+				}
+				batch, batchBytes = nil, 0
+			}
+			batch = append(batch, record)
+			batchBytes += sizeBytes + len(name)
+			l.writtenBytes += sizeBytes
+		}
 	}
-	return nil
+	return l.appendRecords(batch)
 }
 
-// advanceCompaction runs after each store. Once the log exceeds twice liveBytes, each call stores one more of groups
-// again, and the last removes the records before the first. A whole compaction at once would delay every request.
-func (l *groupLog) advanceCompaction(ctx context.Context, groups map[string]*group, liveBytes int) error {
+func (l *groupLog) appendRecords(records []*weirv1.Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	ctx, cancel := newStorageContext()
+	defer cancel()
+	result, err := l.node.Append(ctx, node.Append{
+		Log: l.log, ExpectedOffset: new(l.nextOffset), RecoveryGeneration: l.recoveryGeneration, Records: records,
+	})
+	l.nextOffset = result.Offset + uint64(len(records))
+	return cmp.Or(err, result.Err)
+}
+
+// advanceCompaction runs after each store of storedCount groups. Once the log exceeds twice liveBytes, each call stores as many of
+// groups again, and the last removes the records before the first. A whole compaction at once would delay every request.
+func (l *groupLog) advanceCompaction(groups map[string]*group, liveBytes, storedCount int) error {
 	if len(l.uncompactedNames) == 0 {
 		if l.writtenBytes < 2*liveBytes+minCompactionBytes {
 			return nil
@@ -190,15 +218,15 @@ func (l *groupLog) advanceCompaction(ctx context.Context, groups map[string]*gro
 		l.compactionOffset = l.nextOffset
 		l.writtenBytes = 0
 	}
-	if len(l.uncompactedNames) > 0 {
-		name := l.uncompactedNames[0]
-		l.uncompactedNames = l.uncompactedNames[1:]
-		if err := l.storeGroup(ctx, name, cmp.Or(groups[name], newGroup())); err != nil {
-			return err
-		}
+	selected := map[string]*group{}
+	for _, name := range l.uncompactedNames[:min(storedCount, len(l.uncompactedNames))] {
+		selected[name] = cmp.Or(groups[name], newGroup())
 	}
-	if len(l.uncompactedNames) > 0 {
-		return nil
+	l.uncompactedNames = l.uncompactedNames[len(selected):]
+	if err := l.storeGroups(selected); err != nil || len(l.uncompactedNames) > 0 {
+		return err
 	}
+	ctx, cancel := newStorageContext()
+	defer cancel()
 	return l.node.Trim(ctx, l.log, l.compactionOffset)
 }
