@@ -14,7 +14,7 @@ import (
 // deletionMarksKey names the WAL value of SaveDeletionMarks, and the version of its format.
 const deletionMarksKey = "deleted-replicas-v1"
 
-var errDeleted = errors.New("the replica was deleted with its log")
+var errDeleted = errors.New("the replica was deleted with its log, or after its move")
 
 // deletionMark is one element of the WAL value.
 type deletionMark struct {

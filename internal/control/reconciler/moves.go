@@ -56,6 +56,14 @@ func (r *reconciler) listUnprovenMoves(
 	return origins
 }
 
+// hasMovedAway reports whether state, of the history of the durable copy, has removed the replica that this node hosts of log, and no
+// archive is due for it.
+func (r *reconciler) hasMovedAway(state *catalog.State, log *catalog.Log) bool {
+	replica := log.ReplicaOn(r.Identity.NodeID)
+	return log.ID != ids.CatalogLog && state.HistoryID() == r.saved.HistoryID() && state.IsReplicaRemoved(log.ID, replica) &&
+		!r.isMoveDeferred && r.archiveErrors[log.ID] == nil && r.Node.FindReplicaID(log.ID) == replica
+}
+
 // isSuspect reports whether the hosted replica of log id may be an old copy.
 func (r *reconciler) isSuspect(id ids.LogID) bool {
 	if !r.Node.IsRollbackPossible() {

@@ -202,9 +202,10 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 		return err
 	}
 	for log, replica := range r.Node.HostedReplicas() {
-		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
+		// A marked replica need not wait for the durable copy, and deleting it may be what frees the disk.
 		// After a restore of the cluster, the target of a move may lack the records. Its recovery archives them.
-		isRemoved := (r.saved.IsReplicaRemoved(log, replica) && !r.isMoveDeferred) || state.IsLogDeleted(log)
+		isRemoved := (r.saved.IsReplicaRemoved(log, replica) && !r.isMoveDeferred) || state.IsLogDeleted(log) ||
+			r.Node.DeletionMarks()[log] == replica
 		if isRemoved && r.archiveErrors[log] == nil {
 			if err := r.Node.DeleteReplica(log); err != nil {
 				return fmt.Errorf("delete replica %v of log %d: %w", replica, log, err)
@@ -299,14 +300,14 @@ func (r *reconciler) startReplicas(
 	return nil
 }
 
-// markDeletedReplicas makes the deletions durable that state has and the durable copy lacks. A mark lasts until the
+// markDeletedReplicas makes the deletions of logs, and the ends of moves, durable that state has and the durable copy lacks. A mark lasts until the
 // durable copy has the replica's removal.
 func (r *reconciler) markDeletedReplicas(state *catalog.State) error {
 	marks := maps.Clone(r.Node.DeletionMarks())
 	if r.saved.Position() != state.Position() {
 		self := r.Identity.NodeID
 		for _, log := range slices.Concat(r.saved.LogsOn(self), state.LogsOn(self)) {
-			if state.IsLogDeleted(log.ID) && marks[log.ID] == 0 {
+			if (state.IsLogDeleted(log.ID) && marks[log.ID] == 0) || r.hasMovedAway(state, log) {
 				marks[log.ID] = log.ReplicaOn(self)
 			}
 		}
