@@ -386,6 +386,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [replicas-2: a candidate waited for its own former ID](bug-replicas-2-own-former-id.md)
 - [replicas-3: a renewed replica supplied no history](bug-replicas-3-source-by-node.md)
 - [replicas-4: a loan never ended if its node returned with a damaged replica](bug-replicas-4-damaged-return.md)
+- [replicas-8: a full disk kept the replicas that had moved away](bug-replicas-8-moved-replica-on-a-full-disk.md)
 - [replicas-9: a tail deleted the intact segments of an inherited store](bug-replicas-9-inherited-segments.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
 - [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
