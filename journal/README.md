@@ -290,7 +290,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [imports-2: the export of an intact archive without a WAL exits with status 1](bug-imports-2-false-export-error.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
-- [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
+- [journal-10: a delayed plain request takes effect late (partly open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
 - [journal-12: a shorter retention frees nothing on a full disk](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
@@ -344,6 +344,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
+- [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)

@@ -1,4 +1,4 @@
-# journal-10: a delayed plain request takes effect late (open)
+# journal-10: a delayed plain request takes effect late (partly open)
 
 - **Found by** the design in [late-requests.md](late-requests.md), and reproduced by holding a connection's writes.
 - **Cause:** a request without `send_time` or `fencing_token` does not state its age.
@@ -24,3 +24,12 @@ not when a request was sent.
 - **A cursor update** has no window. A late one and a rewind are the same bytes.
 - **Not built:** on a direct gRPC connection, a node could ping after each plain call and wait for the answer, which a cancellation would precede. That costs
   each such call a round trip, grpc-go has no call for it, and it covers neither HTTP/1.1 nor a proxy that answers pings.
+
+## A token for rewinds only
+
+A consumer's cursor only rises, so a late update of it is always a lower one. `SetCursor` without a token now refuses to lower a cursor, which closes the case for every
+consumer that never rewinds. A forwarding node fetches a token itself, and marks the call, so that the leader still applies the rule.
+
+- **Cost:** a plain rewind needs two requests, and a plain update one linearizable read.
+- **Still open:** a late update after a rewind or a deletion, a late deletion, and the keyed append. These have the same bytes as a new request.
+- **Tests:** `TestDelayedPlainCursorUpdateHasNoEffect` now passes, with `TestOnlyAFencedUpdateLowersACursor`. `TestDelayedPlainCursorUpdateUndoesNoRewind` is expected to fail.

@@ -6,21 +6,49 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/grpc/metadata"
+
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/forward"
 )
 
+// unfencedHeader marks a forwarded SetCursor whose fencing token is from the forwarding node, because its client has sent none.
+const unfencedHeader = "weir-unfenced"
+
+// checkCursorAdvance refuses to lower a cursor. Without a fencing token, a rewind equals an update that the network has delayed.
+func checkCursorAdvance(ctx context.Context, localNode Node, log ids.LogID, request *weirv1.SetCursorRequest) error {
+	cursors, err := localNode.ListCursors(ctx, log)
+	for _, cursor := range cursors {
+		if cursor.Name == request.Name && cursor.Offset > request.Offset {
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+				"cursor %q is at offset %d; moving it back to offset=%d needs a fencing_token: send 0, and then the token of that error",
+				request.Name, cursor.Offset, request.Offset)
+		}
+	}
+	return err
+}
+
 func (s *logService) SetCursor(
 	ctx context.Context, request *weirv1.SetCursorRequest,
 ) (*weirv1.SetCursorResponse, error) {
+	isUnfenced := request.FencingToken == nil || len(metadata.ValueFromIncomingContext(ctx, unfencedHeader)) > 0
+	if isUnfenced {
+		ctx = metadata.AppendToOutgoingContext(ctx, unfencedHeader, "1")
+	}
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.SetCursorResponse, error) {
 		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
 			return nil, err
 		}
 		if err := s.checkOffsetLog(log, &request.Offset); err != nil {
 			return nil, err
+		}
+		// The token 0 only fetches the current one.
+		if isUnfenced && (request.FencingToken == nil || *request.FencingToken != 0) {
+			if err := checkCursorAdvance(ctx, localNode, log, request); err != nil {
+				return nil, err
+			}
 		}
 		offset := request.Offset
 		if s.isCreationOffset(log, offset) {

@@ -320,3 +320,7 @@ func (m *fakeMember) WaitForOffset(ctx context.Context, log ids.LogID, offset ui
 	}
 	return ctx.Err()
 }
+
+func (m *fakeMember) ListCursors(context.Context, ids.LogID) ([]*weirv1.Cursor, error) {
+	return nil, nil
+}

@@ -89,6 +89,44 @@ func TestDelayedPlainCursorUpdateHasNoEffect(t *testing.T) {
 		delayer.Deliver()
 		cursor, err := c.Client.GetCursor(t.Context(), testLog, "ledger")
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "journal-10", func(t require.TestingT) { require.EqualValues(t, 2, cursor.Offset) })
+		require.EqualValues(t, 2, cursor.Offset)
+	})
+}
+
+func TestOnlyAFencedUpdateLowersACursor(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, testLog)
+		_, err := c.Client.Append(t.Context(), testLog, make([]client.Record, 2)...)
+		require.NoError(t, err)
+		for _, node := range c.Nodes {
+			setCursor := func(offset uint64, token *uint64) (*weirv1.SetCursorResponse, error) {
+				return node.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: "ledger", Offset: offset, FencingToken: token})
+			}
+			for range 2 {
+				_, err = setCursor(2, nil)
+				require.NoError(t, err)
+			}
+			_, err = setCursor(1, nil)
+			require.ErrorContains(t, err, "needs a fencing_token", "node=%s", node.Name)
+			_, err = weirv1.SendCursorUpdate(0, func(token *uint64) (*weirv1.SetCursorResponse, error) { return setCursor(1, token) })
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestDelayedPlainCursorUpdateUndoesNoRewind(t *testing.T) {
+	Run(t, Options{NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(1, testLog)
+		_, err := c.Client.Append(t.Context(), testLog, make([]client.Record, 2)...)
+		require.NoError(t, err)
+		delayer := delayPlainCall(t, c, func(ctx context.Context, service weirv1.LogServiceClient) error {
+			_, err := service.SetCursor(ctx, &weirv1.SetCursorRequest{Log: testLog, Name: "ledger", Offset: 2})
+			return err
+		})
+		require.NoError(t, c.Client.SetCursor(t.Context(), testLog, "ledger", 1))
+		delayer.Deliver()
+		cursor, err := c.Client.GetCursor(t.Context(), testLog, "ledger")
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "journal-10", func(t require.TestingT) { require.EqualValues(t, 1, cursor.Offset) })
 	})
 }

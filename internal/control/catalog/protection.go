@@ -59,6 +59,14 @@ func (s *State) InheritProtection(log *Log) {
 	log.Settings.IsProtected = log.Settings.IsProtected || s.findProtectedTopic(log) != nil
 }
 
+// inheritRetention raises the retention of log, which is to be restored on s, to that of a protected topic that it joins.
+func (s *State) inheritRetention(log *Log) {
+	if first := s.findProtectedTopic(log); first != nil {
+		log.Settings.RetentionBytes = chooseHigherLimit(log.Settings.RetentionBytes, first.Settings.RetentionBytes)
+		log.Settings.RetentionAge = chooseHigherLimit(log.Settings.RetentionAge, first.Settings.RetentionAge)
+	}
+}
+
 // checkAddedPartition refuses a new log that would keep its records less safely than the protected topic that it joins.
 func (s *State) checkAddedPartition(log *Log) error {
 	switch first := s.findProtectedTopic(log); {
@@ -66,8 +74,6 @@ func (s *State) checkAddedPartition(log *Log) error {
 		return nil
 	case !log.Settings.IsProtected:
 		return first.CheckUnprotected("an unprotected partition in its topic")
-	case log.Origin != nil:
-		return nil // A restored log has the settings with which its records were appended.
 	case selectLoweredLimit(first.Settings.RetentionBytes, log.Settings.RetentionBytes) != 0,
 		selectLoweredLimit(first.Settings.RetentionAge, log.Settings.RetentionAge) != 0:
 		return first.CheckUnprotected("a partition with a lower retention in its topic")

@@ -68,6 +68,7 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 		log.PartitionCount = source.Log.PartitionCount
 	}
 	s.InheritProtection(&log)
+	s.inheritRetention(&log)
 	nonce := s.GenerateRecoveryNonce()
 	// The source may have skipped offsets after its last upload.
 	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -106,6 +107,26 @@ func TestTopicThatIsUndeletedFromItsLastPartitionAppearsWhole(t *testing.T) {
 			undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: log})
 		}
 		require.Equal(t, 3, countPartitions(t, c, "orders"))
+	})
+}
+
+func TestUndeletedPartitionOfAProtectedTopicIsProtected(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		verifyBackup(t, c)
+		createPartitions(t, c, 2, "orders-0", "orders-1")
+		updateTopic := func(request *weirv1.UpdateLogRequest) {
+			request.Name, request.KafkaTopic, request.Confirm = "orders-0", "orders", true
+			_, err := c.Admin().UpdateLog(t.Context(), request)
+			require.NoError(t, err)
+		}
+		updateTopic(&weirv1.UpdateLogRequest{RetentionMs: new(uint64(60_000))})
+		appendValues(t, c, "orders-1", 0, 2, 100)
+		require.NoError(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "orders-1"}))
+		updateTopic(&weirv1.UpdateLogRequest{RetentionMs: new(uint64(0)), Protected: new(true)})
+		undeleteWhole(t, c, &weirv1.UndeleteLogRequest{Name: "orders-1"})
+		require.ErrorContains(t, tryDelete(t, c, &weirv1.DeleteLogRequest{Name: "orders-1"}), "protected against deletion")
+		time.Sleep(5 * time.Minute)
+		require.Len(t, readValues(t, c, "orders-1"), 2)
 	})
 }
 

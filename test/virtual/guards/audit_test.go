@@ -88,7 +88,9 @@ func TestAnyNodeListsTheRewindsAndDeletionsOfTheCluster(t *testing.T) {
 		require.NoError(t, err)
 		ctx := virtual.WithToken(t.Context(), createToken(t, c, "alice", weirv1.Right_RIGHT_ADMIN))
 		for _, offset := range []uint64{5, 5, 8, 3} {
-			_, err = followers[0].Logs.SetCursor(ctx, &weirv1.SetCursorRequest{Log: logName, Name: "ledger", Offset: offset})
+			_, err = weirv1.SendCursorUpdate(0, func(token *uint64) (*weirv1.SetCursorResponse, error) {
+				return followers[0].Logs.SetCursor(ctx, &weirv1.SetCursorRequest{Log: logName, Name: "ledger", Offset: offset, FencingToken: token})
+			})
 			require.NoError(t, err)
 		}
 		c.WaitUntil("a Kafka commit has succeeded", func(ctx context.Context) error {
