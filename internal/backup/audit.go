@@ -1,6 +1,6 @@
 package backup
 
-// This file finds the segment objects that the store has lost or damaged after it acknowledged them, and replaces them from the local replicas.
+// This file finds the segment and key objects that the store has lost or damaged after it acknowledged them, and replaces them from the local replicas.
 // Its pace is a fixed rate of requests, so a small cluster finds a loss within minutes, and a node of 5,000 replicas within a week.
 
 import (
@@ -47,17 +47,30 @@ func (a *auditor) runDueAudits(ctx context.Context, target *bucket.Bucket) error
 	if time.Since(a.segmentTime) >= segmentAuditInterval {
 		a.segmentTime = time.Now()
 		for _, log := range a.selectLogs(local) {
-			delete(a.failures, log)
-			// The other jobs report a store that does not answer.
-			if err := a.auditSegments(ctx, local, target, log); objectsource.IsLoss(err) && !errors.Is(err, objectstore.ErrUnknown) {
-				a.failures[log] = fmt.Errorf("log_id=%d: %w", log, err)
-			}
+			_ = a.auditLog(ctx, local, target, log, false) // The other jobs report a store that does not answer.
+		}
+	}
+	for log := range a.repairRequests.Range {
+		a.repairRequests.Delete(log)
+		if err := a.auditLog(ctx, local, target, log.(ids.LogID), true); errors.Is(err, objectstore.ErrUnknown) {
+			a.repairRequests.Store(log, true)
+			break
 		}
 	}
 	if len(a.failures) > 0 {
 		return a.failures[slices.Min(slices.Collect(maps.Keys(a.failures)))]
 	}
 	return nil
+}
+
+// auditLog updates a.failures. isWhole makes it read every object whose content the replica has.
+func (a *auditor) auditLog(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID, isWhole bool) error {
+	delete(a.failures, log)
+	err := errors.Join(a.auditSegments(ctx, local, target, log, isWhole), a.auditKeys(ctx, local, target, log, isWhole))
+	if objectsource.IsLoss(err) && !errors.Is(err, objectstore.ErrUnknown) {
+		a.failures[log] = fmt.Errorf("log_id=%d: %w", log, err)
+	}
+	return err
 }
 
 // selectLogs returns the next replica that has segment objects, and any that has failed.
@@ -83,13 +96,13 @@ func (a *auditor) selectLogs(local *node.Node) (logs []ids.LogID) {
 	return logs
 }
 
-// auditSegments lists all segment objects of log, and reads those of a random local segment.
-func (a *auditor) auditSegments(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID) error {
+// auditSegments lists all segment objects of log, and reads those of a random local segment, or of all if isWhole.
+func (a *auditor) auditSegments(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID, isWhole bool) error {
 	history, err := local.GetLocalHistory(log)
 	if err != nil {
 		return err
 	}
-	if err := a.auditLocalRecords(ctx, local, target, log, &history); err != nil || !history.HasEvictedRecords() {
+	if err := a.auditLocalRecords(ctx, local, target, log, &history, isWhole); err != nil || !history.HasEvictedRecords() {
 		return err
 	}
 	locations, err := a.tiering.listLocations(ctx, log)
@@ -102,7 +115,9 @@ func (a *auditor) auditSegments(ctx context.Context, local *node.Node, target *b
 	return nil
 }
 
-func (a *auditor) auditLocalRecords(ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID, history *engine.LocalHistory) error {
+func (a *auditor) auditLocalRecords(
+	ctx context.Context, local *node.Node, target *bucket.Bucket, log ids.LogID, history *engine.LocalHistory, isWhole bool,
+) error {
 	locations, err := a.listOwnLocations(ctx, local, log)
 	if err != nil {
 		return err
@@ -115,17 +130,20 @@ func (a *auditor) auditLocalRecords(ctx context.Context, local *node.Node, targe
 	replacedBytes := a.tiering.replacedBytes.Load()
 	_, err = a.secureSegment(ctx, local, locations, log, startByte+rand.Uint64N(endByte-startByte), endByte)
 	for err == nil && startByte < endByte {
-		startByte, err = a.tiering.FindGap(ctx, locations, startByte, endByte)
+		if !isWhole {
+			startByte, err = a.tiering.FindGap(ctx, locations, startByte, endByte)
+		}
 		if err == nil && startByte < endByte {
 			startByte, err = a.secureSegment(ctx, local, locations, log, startByte, endByte)
 		}
 	}
-	if err != nil || a.tiering.replacedBytes.Load() == replacedBytes {
+	isReplaced := a.tiering.replacedBytes.Load() != replacedBytes
+	if err != nil || (!isWhole && !isReplaced) {
 		return err
 	}
-	// The lost object may have had the latest checkpoint.
+	// The lost object may have had the latest checkpoint. For a log with tail objects, a repair has requested the next one.
 	c, err := captureLog(local, log)
-	if c == nil || c.committed.Segment.Byte < endByte {
+	if c == nil || c.committed.Segment.Byte < endByte || (!isReplaced && c.committed.HasUncoveredTail()) {
 		return err
 	}
 	return errors.Join(a.uploadStateAgain(ctx, local, target, c))

@@ -64,9 +64,9 @@ type capture struct {
 	nameNonce   uint32
 	isOneObject bool
 	// mark is what the log reaches once this state is uploaded, and committed is what its entries have recorded.
-	mark        sequencer.UploadMark
-	committed   sequencer.Uploads
-	firstOffset uint64
+	mark                  sequencer.UploadMark
+	committed             sequencer.Uploads
+	firstOffset, keyFloor uint64
 	// former has the objects of another history that the log depends on, or is the zero value.
 	former sequencer.UploadedHistory
 	// unapplied has the last frames, if the replica's store lacks them.
@@ -95,6 +95,7 @@ func decodeCapture(log ids.LogID, saved checkpoint.Checkpoint) (*capture, error)
 		term: state.Term, nameNonce: rand.Uint32(), time: time.Now(), encoded: checkpoint.Append(nil, &saved), mark: createMark(state.Extent.End),
 		committed: state.Sequencer.Uploads(), firstOffset: state.Sequencer.FirstOffset(), former: state.Sequencer.FormerUploads(),
 	}
+	c.keyFloor = state.Sequencer.KeyFloor()
 	c.mark.Index, c.mark.StateHash = state.Index, state.Sequencer.ComputeUploadHash()
 	return c, nil
 }

@@ -46,7 +46,9 @@ type Service struct {
 	progress progressTable
 	tiering  *Tiering
 	memory   objectMemory
-	ownTails ownTailQueue
+	// repairRequests is the set of the logs whose objects the audit must all read next.
+	repairRequests sync.Map
+	ownTails       ownTailQueue
 	// segmentRequests wakes the goroutines that upload segment objects, and tailRequests the one for tail objects.
 	segmentRequests chan struct{}
 	tailRequests    chan struct{}
@@ -96,6 +98,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
 		jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
 		jobs.Go(func() { s.repeatJob(ctx, jobEvictedAudit, tailInterval, s.newEvictedAudit()) })
+		jobs.Go(func() { s.repeatJob(ctx, jobSeal, tailInterval, s.relieveDisk) })
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}

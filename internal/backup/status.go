@@ -33,6 +33,7 @@ const (
 	jobEvictedAudit
 	jobRelease
 	jobRefill
+	jobSeal
 	jobEviction
 	jobCollection
 	jobRestore
@@ -44,7 +45,7 @@ var jobNames = [jobCount]string{
 	"upload the end of a deleted log", "upload a lease object", "upload the catalog", "replace a lost object", "replace a lost tail object",
 	"find the tail objects of damaged records", "copy evicted records to an archive",
 	"read the objects of evicted records", "find other copies of a dropped replica's records", "fetch uploaded history",
-	"evict uploaded records", "delete old objects", "restore a replica",
+	"seal segments for their eviction", "evict uploaded records", "delete old objects", "restore a replica",
 }
 
 // failureTable has the last result of each job.

@@ -84,3 +84,8 @@ func (n *Node) ImportFrames(ctx context.Context, log ids.LogID, chunk store.Chun
 func (n *Node) InstallRestored(ctx context.Context, log ids.LogID, restored checkpoint.Checkpoint) error {
 	return n.engine.Install(ctx, log, restored)
 }
+
+// FindUnevictableByte is that of engine.Engine.
+func (n *Node) FindUnevictableByte(log ids.LogID, uploadedByte uint64) (uint64, error) {
+	return n.engine.FindUnevictableByte(log, uploadedByte)
+}

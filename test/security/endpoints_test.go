@@ -61,7 +61,7 @@ var expectedAccess = map[string][]string{
 	"GetStatus": monitors, "GetNodeStatus": monitors, "ListNodes": monitors,
 	"MoveReplica": clusterAdmins, "TransferLeader": clusterAdmins, "RecoverLog": clusterAdmins, "ComputeHashes": clusterAdmins,
 	"RequestUploads": clusterAdmins,
-	"SetFaults": clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
+	"SetFaults":      clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
 	"ReadArchive": clusterAdmins, "DeleteArchive": clusterAdmins,
 	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins, "UndeleteLog": clusterAdmins,
 	"DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RequestUploadsRequest_Reason int32
+
+const (
+	RequestUploadsRequest_REASON_UNSPECIFIED RequestUploadsRequest_Reason = 0
+	// A replica's disk needs the space, so the node also seals their open segments.
+	RequestUploadsRequest_REASON_EVICTION RequestUploadsRequest_Reason = 1
+	// A verification has failed, so the node also reads their other objects back, and replaces the lost and damaged ones.
+	RequestUploadsRequest_REASON_REPAIR RequestUploadsRequest_Reason = 2
+)
+
+// Enum value maps for RequestUploadsRequest_Reason.
+var (
+	RequestUploadsRequest_Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_EVICTION",
+		2: "REASON_REPAIR",
+	}
+	RequestUploadsRequest_Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED": 0,
+		"REASON_EVICTION":    1,
+		"REASON_REPAIR":      2,
+	}
+)
+
+func (x RequestUploadsRequest_Reason) Enum() *RequestUploadsRequest_Reason {
+	p := new(RequestUploadsRequest_Reason)
+	*p = x
+	return p
+}
+
+func (x RequestUploadsRequest_Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RequestUploadsRequest_Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_weir_v1_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (RequestUploadsRequest_Reason) Type() protoreflect.EnumType {
+	return &file_weir_v1_backup_proto_enumTypes[0]
+}
+
+func (x RequestUploadsRequest_Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RequestUploadsRequest_Reason.Descriptor instead.
+func (RequestUploadsRequest_Reason) EnumDescriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type GetBackupStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Reports only the called node.
@@ -308,9 +359,8 @@ func (x *NodeBackupStatus) GetIsInTransition() bool {
 type RequestUploadsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The called node ignores the logs that it does not lead.
-	LogIds []uint64 `protobuf:"varint,1,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
-	// Also seals their open segments, so that their replicas can evict them.
-	Seal          bool `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	LogIds        []uint64                     `protobuf:"varint,1,rep,packed,name=log_ids,json=logIds,proto3" json:"log_ids,omitempty"`
+	Reason        RequestUploadsRequest_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=weir.v1.RequestUploadsRequest_Reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,11 +402,11 @@ func (x *RequestUploadsRequest) GetLogIds() []uint64 {
 	return nil
 }
 
-func (x *RequestUploadsRequest) GetSeal() bool {
+func (x *RequestUploadsRequest) GetReason() RequestUploadsRequest_Reason {
 	if x != nil {
-		return x.Seal
+		return x.Reason
 	}
-	return false
+	return RequestUploadsRequest_REASON_UNSPECIFIED
 }
 
 type RequestUploadsResponse struct {
@@ -943,10 +993,14 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	" \x01(\tR\x0fcollectionError\x12.\n" +
 	"\x13dependent_log_count\x18\x14 \x01(\rR\x11dependentLogCount\x12%\n" +
 	"\x0eeviction_error\x18Z \x01(\tR\revictionError\x12(\n" +
-	"\x10is_in_transition\x18\x1e \x01(\bR\x0eisInTransition\"D\n" +
+	"\x10is_in_transition\x18\x1e \x01(\bR\x0eisInTransition\"\xb9\x01\n" +
 	"\x15RequestUploadsRequest\x12\x17\n" +
-	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\bR\x04seal\"\x18\n" +
+	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12=\n" +
+	"\x06reason\x18\x02 \x01(\x0e2%.weir.v1.RequestUploadsRequest.ReasonR\x06reason\"H\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fREASON_EVICTION\x10\x01\x12\x11\n" +
+	"\rREASON_REPAIR\x10\x02\"\x18\n" +
 	"\x16RequestUploadsResponse\"\x15\n" +
 	"\x13VerifyBackupRequest\"\xb5\x01\n" +
 	"\x14VerifyBackupResponse\x12#\n" +
@@ -1004,31 +1058,34 @@ func file_weir_v1_backup_proto_rawDescGZIP() []byte {
 	return file_weir_v1_backup_proto_rawDescData
 }
 
+var file_weir_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_weir_v1_backup_proto_goTypes = []any{
-	(*GetBackupStatusRequest)(nil),  // 0: weir.v1.GetBackupStatusRequest
-	(*GetBackupStatusResponse)(nil), // 1: weir.v1.GetBackupStatusResponse
-	(*NodeBackupStatus)(nil),        // 2: weir.v1.NodeBackupStatus
-	(*RequestUploadsRequest)(nil),   // 3: weir.v1.RequestUploadsRequest
-	(*RequestUploadsResponse)(nil),  // 4: weir.v1.RequestUploadsResponse
-	(*VerifyBackupRequest)(nil),     // 5: weir.v1.VerifyBackupRequest
-	(*VerifyBackupResponse)(nil),    // 6: weir.v1.VerifyBackupResponse
-	(*BackupLog)(nil),               // 7: weir.v1.BackupLog
-	(*RestoreRequest)(nil),          // 8: weir.v1.RestoreRequest
-	(*RestoreResponse)(nil),         // 9: weir.v1.RestoreResponse
-	(*UndeleteLogRequest)(nil),      // 10: weir.v1.UndeleteLogRequest
-	(*UndeleteLogResponse)(nil),     // 11: weir.v1.UndeleteLogResponse
+	(RequestUploadsRequest_Reason)(0), // 0: weir.v1.RequestUploadsRequest.Reason
+	(*GetBackupStatusRequest)(nil),    // 1: weir.v1.GetBackupStatusRequest
+	(*GetBackupStatusResponse)(nil),   // 2: weir.v1.GetBackupStatusResponse
+	(*NodeBackupStatus)(nil),          // 3: weir.v1.NodeBackupStatus
+	(*RequestUploadsRequest)(nil),     // 4: weir.v1.RequestUploadsRequest
+	(*RequestUploadsResponse)(nil),    // 5: weir.v1.RequestUploadsResponse
+	(*VerifyBackupRequest)(nil),       // 6: weir.v1.VerifyBackupRequest
+	(*VerifyBackupResponse)(nil),      // 7: weir.v1.VerifyBackupResponse
+	(*BackupLog)(nil),                 // 8: weir.v1.BackupLog
+	(*RestoreRequest)(nil),            // 9: weir.v1.RestoreRequest
+	(*RestoreResponse)(nil),           // 10: weir.v1.RestoreResponse
+	(*UndeleteLogRequest)(nil),        // 11: weir.v1.UndeleteLogRequest
+	(*UndeleteLogResponse)(nil),       // 12: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_backup_proto_depIdxs = []int32{
-	2, // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
-	7, // 1: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
-	7, // 2: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
-	7, // 3: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
+	0, // 1: weir.v1.RequestUploadsRequest.reason:type_name -> weir.v1.RequestUploadsRequest.Reason
+	8, // 2: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
+	8, // 3: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
+	8, // 4: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_backup_proto_init() }
@@ -1041,13 +1098,14 @@ func file_weir_v1_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_backup_proto_rawDesc), len(file_weir_v1_backup_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_weir_v1_backup_proto_goTypes,
 		DependencyIndexes: file_weir_v1_backup_proto_depIdxs,
+		EnumInfos:         file_weir_v1_backup_proto_enumTypes,
 		MessageInfos:      file_weir_v1_backup_proto_msgTypes,
 	}.Build()
 	File_weir_v1_backup_proto = out.File

@@ -294,13 +294,8 @@ func (m *RequestUploadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Seal {
-		i--
-		if m.Seal {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Reason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -935,8 +930,8 @@ func (m *RequestUploadsRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.Seal {
-		n += 2
+	if m.Reason != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1894,9 +1889,9 @@ func (m *RequestUploadsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
 			}
-			var v int
+			m.Reason = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1906,12 +1901,11 @@ func (m *RequestUploadsRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Reason |= RequestUploadsRequest_Reason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Seal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4034,9 +4028,9 @@ func (m *RequestUploadsRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Seal", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
 			}
-			var v int
+			m.Reason = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4046,12 +4040,11 @@ func (m *RequestUploadsRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) e
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Reason |= RequestUploadsRequest_Reason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Seal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,3 +18,17 @@ func (r *Replica) RecordUploads(historyNonce uint64, uploads sequencer.Uploads) 
 func (r *Replica) ListUploadedHistories() []sequencer.UploadedHistory {
 	return r.state.ListUploadedHistories()
 }
+
+// SealSegment proposes the entry that seals the open segment, and returns an index whose state has all present records in sealed segments.
+// Like RecordUploads, it needs no credit. It returns 0 if the replica cannot propose now.
+func (r *Replica) SealSegment() (index uint64) {
+	switch {
+	case !r.isLeader() || !r.state.HasHistory(r.core.Term()) || r.HasPendingMaintenance():
+		return 0
+	case !r.state.IsSegmentOpen():
+		return r.sequencedIndex
+	case !r.proposeControl(r.host.Now(), sequencer.EncodeSeal()):
+		return 0
+	}
+	return r.maintenance.proposedIndex
+}

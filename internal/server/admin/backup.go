@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	backupPollInterval  = 500 * time.Millisecond
+	backupPollInterval = 500 * time.Millisecond
 	// uploadTimeout is how long VerifyBackup waits for the records that were committed when it began.
 	uploadTimeout     = 30 * time.Second
 	maxListedFailures = 1000

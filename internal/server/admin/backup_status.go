@@ -119,3 +119,12 @@ func (s *Service) hasEndedBackup(ctx context.Context, state *catalog.State) bool
 		return node.ObjectStore != ""
 	})
 }
+
+// RequestUploads makes this node upload segment objects of logs that it leads.
+func (s *Service) RequestUploads(ctx context.Context, request *weirv1.RequestUploadsRequest) (*weirv1.RequestUploadsResponse, error) {
+	if _, err := s.getLocalNode(); err != nil {
+		return nil, err
+	}
+	s.Backup.HandleUploadRequest(ctx, request)
+	return &weirv1.RequestUploadsResponse{}, nil
+}

@@ -34,3 +34,14 @@ func (s *Store) FindSegment(streamByte uint64) (Extent, error) {
 	}
 	return Extent{Start: v.start, End: v.end}, nil
 }
+
+// FindUnevictableByte returns the start of the first segment that is open or passes limitByte, or else the end of the last one.
+func (s *Store) FindUnevictableByte(limitByte uint64) (uint64, error) {
+	v, err := s.findView(Position{Byte: math.MaxUint64}, func(p Position) bool { return p.Byte > limitByte })
+	if err != nil {
+		return 0, err
+	} else if v.isActive || v.end.Byte > limitByte {
+		return v.start.Byte, nil
+	}
+	return v.end.Byte, nil
+}

@@ -50,3 +50,19 @@ func TestLostOrDamagedTailIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestLostKeyObjectIsUploadedAgain(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		storeTrimmedKeys(t, c)
+		verifyBackup(t, c)
+		keyObjects := selectObjects(c, "/keys/")
+		require.NotEmpty(t, keyObjects)
+		for name := range keyObjects {
+			c.ObjectStore.SetObject(name, nil)
+		}
+		time.Sleep(5 * time.Minute)
+		verification, err := c.Admin().VerifyBackup(t.Context(), &weirv1.VerifyBackupRequest{})
+		require.NoError(t, err)
+		require.Empty(t, verification.Failures)
+	})
+}
