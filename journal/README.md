@@ -186,7 +186,19 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
 - [broker-5: a delayed DeleteTopics or AlterConfigs destroyed later records](bug-broker-5-late-administration.md)
+- [bucket-1: the verification accepted a segment object with a damaged index](bug-bucket-1-verify-misses-a-damaged-index.md)
+- [bucket-2: the verification accepted a lost or damaged segment object while tails had a copy](bug-bucket-2-verify-uses-a-tail-copy.md)
+- [bucket-4: an undelete returned an earlier log of the name](bug-bucket-4-undelete-of-an-earlier-log.md)
+- [bucket-5: `--to-time` after a forced recovery returned the replaced history](bug-bucket-5-to-time-returns-a-replaced-history.md)
+- [bucket-11: a restore to the latest state accepted the result of `--to-time` as its own](bug-bucket-11-latest-restore-keeps-an-earlier-time.md)
+- [bucket-12: `--to-time` before the forced recovery of a restored log returned its old restore](bug-bucket-12-to-time-before-the-recovery-of-a-restored-log.md)
+- [bucket-13: `--to-time` before the first checkpoint of a restored log omitted its new records](bug-bucket-13-to-time-omits-records-of-a-restored-log.md)
+- [bucket-14: the verification succeeded without the store's identity](bug-bucket-14-verify-without-identity.md)
+- [bucket-15: records that DeleteRecords had removed stayed in the object store](bug-bucket-15-trimmed-records-stay-in-the-store.md)
 - [bucket-16: a node without its WAL and its store voted as a new one](bug-bucket-16-empty-wal-votes.md)
+- [bucket-18: `--to-time` dropped the empty partitions of a topic](bug-bucket-18-to-time-drops-empty-partitions.md)
+- [bucket-19: a restored log never started after the loss of a recent segment object](bug-bucket-19-restore-stalls-after-a-lost-segment-object.md)
+- [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
@@ -289,6 +301,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [imports-2: the export of an intact archive without a WAL exits with status 1](bug-imports-2-false-export-error.md)
+- [incidents-2: `--to-time` stopped at a seal that a trim had removed](bug-incidents-2-to-time-stops-at-a-trimmed-seal.md)
+- [incidents-5: a deletion on a hung mount blocked all catalog changes of its node](bug-incidents-5-deletion-blocks-the-catalog.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (partly open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
@@ -345,6 +359,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
 - [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
+- [operations-2: a restore into the source's own cluster ignored `--object-store`](bug-operations-2-restore-ignores-a-copy.md)
+- [operations-3: `weir restore --log` took another cluster's log for a deleted one](bug-operations-3-restore-selects-another-cluster.md)
+- [operations-6: one undeleted log kept a copied backup from restoring any log](bug-operations-6-origin-in-a-copied-backup.md)
+- [operations-8: `--to-time` restored a former, lower retention](bug-operations-8-to-time-takes-a-lower-retention.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
@@ -357,6 +375,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
 - [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
+- [The origin of a deleted log was collected within that log's restore window](bug-origin-of-a-deleted-log.md)
 - [probe-aliasing: a leader with a small CPU quota was not replaced](bug-probe-aliasing-cpu-quota.md)
 - [procedures-1: `log recover` keeps a store without its first segment](bug-procedures-1-missing-first-segment.md)
 - [procedures-2: a later replica's segments enter an old archive](bug-procedures-2-mixed-archive.md)
@@ -461,6 +480,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [survivors-1: the survivor of an interrupted recovery was archived](bug-survivors-1-interrupted-recovery.md)
 - [survivors-2: a catalog from a lagging node archives a log's only replica](bug-survivors-2-lagging-catalog.md)
 - [thaw-busy: a new leader on busy disks keeps answering `busy`](bug-thaw-sustained-busy.md)
+- [to-time-clock: `--to-time` kept records with later timestamps](bug-to-time-clock.md)
 - [torn-archive: a torn tail made the export of an archive fail](bug-torn-archive-unsynced-tail.md)
 - [transfers-1: slow fsyncs outside the quorum turned an overload's busy into timeouts](bug-transfers-1-queue-as-latency.md)
 - [transfers-2: a quorum with a full disk replaced a stalled leader, and reads stopped](bug-transfers-2-election-with-a-full-voter.md)

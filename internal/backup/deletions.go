@@ -59,13 +59,24 @@ func (s *Service) PutDeletions(ctx context.Context, state *catalog.State, logs [
 	group.SetLimit(bucket.Concurrency)
 	for _, log := range logs {
 		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			ctx, cancel := context.WithTimeout(ctx, deletionObjectTimeout)
 			defer cancel()
 			target, err := s.waitForBucket(ctx)
 			if err != nil {
 				return err
 			}
-			return target.PutDeletion(ctx, state.Position(), log)
+			// A call to a hung mount does not return.
+			result := make(chan error, 1)
+			go func() { result <- target.PutDeletion(ctx, state.Position(), log) }()
+			select {
+			case err := <-result:
+				return err
+			case <-ctx.Done():
+				return fmt.Errorf("upload the deletion object of log %q: %w", log.Name, ctx.Err())
+			}
 		})
 	}
 	return group.Wait()
@@ -77,7 +88,7 @@ func (s *Service) PlanUndelete(ctx context.Context, state *catalog.State, name s
 	if err != nil {
 		return nil, err
 	}
-	return restore.PlanUndelete(ctx, target, state, restore.Request{StoreURL: s.stores.URL, Log: name, OpenBucket: s.openOriginBucket}, logID)
+	return restore.PlanUndelete(ctx, target, state, s.completeRequest(restore.Request{StoreURL: s.stores.URL, Log: name}), logID)
 }
 
 // finishClosingLogs marks each closing log that the node leads as deleted, once its segment objects and key objects are complete.

@@ -56,7 +56,7 @@ func (t *originTable) setSources(log ids.LogID, sources *restore.Sources) {
 // openOriginBucket is a restore.OpenBucket.
 func (s *Service) openOriginBucket(ctx context.Context, origin *catalog.Origin) (*bucket.Bucket, error) {
 	url := origin.StoreURL
-	if origin.ClusterID == s.member.Catalog().ClusterID && s.stores.URL != "" {
+	if origin.ClusterID == s.member.Catalog().ClusterID && !origin.IsInOtherStore && s.stores.URL != "" {
 		url = s.stores.URL // The operator may have moved the cluster's own backup.
 	}
 	t, key := &s.origins, [2]string{url, origin.ClusterID}
@@ -182,4 +182,12 @@ func listOriginLocations(ctx context.Context, sources *restore.Sources, log *cat
 		})
 	}
 	return locations, nil
+}
+
+// completeRequest adds what request needs of the running cluster.
+func (s *Service) completeRequest(request restore.Request) restore.Request {
+	state := s.member.Catalog()
+	request.TargetClusterID, request.TargetStoreURL, request.ClusterVersion = state.ClusterID, s.stores.URL, state.ClusterVersion()
+	request.OpenBucket = s.openOriginBucket
+	return request
 }

@@ -201,28 +201,6 @@ func (s *Service) findFirstOffset(ctx context.Context, log *catalog.Log) (uint64
 	return 0, errors.Join(errs...)
 }
 
-// newCatalogUploader returns a job that uploads the catalog after each change that concerns a restore.
-func (s *Service) newCatalogUploader() func(context.Context, *bucket.Bucket) error {
-	var uploaded *catalog.State
-	return func(ctx context.Context, target *bucket.Bucket) error {
-		state := s.member.Catalog()
-		if !s.isCatalogLeader() {
-			uploaded = nil
-			return nil
-		}
-		if s.mustUploadCatalog.Swap(false) {
-			uploaded = nil
-		}
-		if uploaded == nil || !state.IsSameForBackup(uploaded) {
-			if err := target.PutCatalog(ctx, state); err != nil {
-				return err
-			}
-		}
-		uploaded = state
-		return nil
-	}
-}
-
 // watchStore sets s.bucket. A store that merely does not answer stays in use, since each upload shows that by itself.
 func (s *Service) watchStore(ctx context.Context) {
 	for delay := time.Duration(0); timer.Wait(ctx, delay); {
@@ -339,7 +317,7 @@ func (s *Service) PlanRestore(ctx context.Context, request restore.Request, read
 		return nil, err
 	}
 	defer store.Close()
-	request.OpenBucket = s.openOriginBucket
+	request = s.completeRequest(request)
 	if readsFrames {
 		request.ReadConcurrency = s.computeReaderCount()
 	}
@@ -347,21 +325,3 @@ func (s *Service) PlanRestore(ctx context.Context, request restore.Request, read
 }
 
 func (s *Service) computeReaderCount() int { return int(max(s.budgetBytes/readerBytes, 1)) }
-
-// WaitForCatalog waits up to timeout until the node's own store has a catalog object that is as good as expected, or later.
-func (s *Service) WaitForCatalog(ctx context.Context, expected *catalog.State, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for delay := time.Duration(0); timer.Wait(ctx, delay); delay = pollInterval {
-		target := s.bucket.Load()
-		if target == nil {
-			continue
-		}
-		if objects, _ := target.ListCatalogs(ctx); len(objects) > 0 {
-			uploaded, err := target.ReadCatalog(ctx, objects[0])
-			if err == nil && (!expected.Position().IsAfter(uploaded.Position()) || expected.IsSameForBackup(uploaded)) {
-				return
-			}
-		}
-	}
-}

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,9 +100,26 @@ func (b *Bucket) DeleteProbes(ctx context.Context, storeTime time.Time) error {
 	})
 }
 
-// PutCatalog uploads state.
-func (b *Bucket) PutCatalog(ctx context.Context, state *catalog.State) error {
-	return b.putObject(ctx, b.createCatalogName(state.Position(), time.Now().UnixNano()), state.Encode())
+// PutCatalog uploads state, which was the cluster's catalog at captureTime. A restore to an earlier time expects it to have every log
+// that was created by then.
+func (b *Bucket) PutCatalog(ctx context.Context, state *catalog.State, captureTime time.Time) error {
+	return b.putObject(ctx, b.createCatalogName(state.Position(), captureTime.UnixNano()), state.Encode())
+}
+
+// FindNewestCatalog returns the catalog object that a restore would read. It fails with objectstore.ErrNotFound if there is none.
+func (b *Bucket) FindNewestCatalog(ctx context.Context) (Object, error) {
+	var objects []Object
+	err := objectstore.ListAll(ctx, b.store, b.formatDirectory("catalogs"), 1, func(info objectstore.Info) error {
+		objects = appendObject(objects, info, parseCatalogTime)
+		if len(objects) > 0 {
+			return errVisitEnded
+		}
+		return nil
+	})
+	if len(objects) > 0 {
+		return objects[0], nil
+	}
+	return Object{}, cmp.Or(err, fmt.Errorf("%w: the backup of cluster %s has no catalog", objectstore.ErrNotFound, b.clusterID))
 }
 
 // ListCatalogs returns the catalog objects, newest first.
@@ -111,6 +129,7 @@ func (b *Bucket) ListCatalogs(ctx context.Context) ([]Object, error) {
 
 // ReadCatalog reads a result of ListCatalogs.
 func (b *Bucket) ReadCatalog(ctx context.Context, object Object) (*catalog.State, error) {
+	b.ForgetObject(object.Name)
 	content, err := b.readObject(ctx, object.Name)
 	if err != nil {
 		return nil, err

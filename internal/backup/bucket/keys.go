@@ -221,7 +221,7 @@ func (b *Bucket) readKeyObject(ctx context.Context, o KeyObject) ([]sequencer.Ke
 
 // ListKeyUploads is Bucket.ListKeyUploads for the history of s, which must have a range.
 func (s *Stream) ListKeyUploads(ctx context.Context) ([]KeyUpload, error) {
-	return s.bucket.ListKeyUploads(ctx, s.Ranges[0].Log, s.History.Nonce)
+	return s.bucket.ListKeyUploads(ctx, s.Log(), s.History.Nonce)
 }
 
 // ReadKeyUploads is Bucket.ReadKeyUploads.

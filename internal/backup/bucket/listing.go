@@ -3,6 +3,7 @@ package bucket
 // This file lists the segment objects of a log page by page, so that a restore needs only the newest of a long history.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -63,7 +64,9 @@ func (i *Index) OpenStreams(ctx context.Context, log ids.LogID, isEnough func(Ra
 
 // mayHaveUnlistedCopy reports whether an object that s has not listed can have streamByte.
 func (s *Stream) mayHaveUnlistedCopy(streamByte uint64) bool {
-	return !s.listing.isComplete && (s.listing.last.History != s.History || streamByte < s.listing.last.End.Byte)
+	last := &s.listing.last
+	order := cmp.Or(cmp.Compare(last.History.Generation, s.History.Generation), cmp.Compare(s.History.Nonce, last.History.Nonce))
+	return !s.listing.isComplete && (order > 0 || (order == 0 && streamByte < last.End.Byte))
 }
 
 // listOlderRanges adds the next page of the listing to s.
@@ -73,15 +76,27 @@ func (s *Stream) listOlderRanges(ctx context.Context) error {
 	return err
 }
 
-// FindSegmentEnd returns the highest end of the listed segment objects of s, with its checkpoint's index.
-func (s *Stream) FindSegmentEnd() (endByte, checkpointIndex uint64) {
+// ListAllRanges completes the listing of s.
+func (s *Stream) ListAllRanges(ctx context.Context) (err error) {
+	for err == nil && s.mayHaveUnlistedCopy(0) {
+		err = s.listOlderRanges(ctx)
+	}
+	return err
+}
+
+// FindSegmentEnd returns the highest end of a listed segment object of s that has a checkpoint. Only such an object is uploaded
+// after all that precede it.
+func (s *Stream) FindSegmentEnd() (endByte uint64) {
 	for _, r := range s.Ranges {
-		if r.isSegment {
-			endByte, checkpointIndex = max(endByte, r.End.Byte), max(checkpointIndex, r.CheckpointIndex)
+		if r.isSegment && r.CheckpointIndex != 0 {
+			endByte = max(endByte, r.End.Byte)
 		}
 	}
-	return endByte, checkpointIndex
+	return endByte
 }
+
+// Log returns the ID under which the backup has s.
+func (s *Stream) Log() ids.LogID { return s.listing.log }
 
 // Bucket returns the backup that has the ranges of s.
 func (s *Stream) Bucket() *Bucket { return s.bucket }

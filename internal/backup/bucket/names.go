@@ -86,3 +86,10 @@ func ParseCatalogHistory(name string) (historyID uint64, prefix string) {
 	_, _ = fmt.Sscanf(path.Base(name), "%016x", &historyID) // ListCatalogs has parsed it.
 	return ^historyID, fmt.Sprintf("%s/%016x", path.Dir(name), historyID)
 }
+
+// ParseCatalogPosition returns the position of the catalog in the object called name.
+func ParseCatalogPosition(name string) catalog.Position {
+	var historyID, version uint64
+	_, _ = fmt.Sscanf(path.Base(name), catalogFormat, &historyID, &version, new(uint64), new(uint32)) // The listing has parsed it.
+	return catalog.Position{HistoryID: ^historyID, Version: ^version}
+}

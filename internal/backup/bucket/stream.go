@@ -88,8 +88,8 @@ func (s *Stream) FindStart(ctx context.Context, firstOffset uint64, end store.Po
 }
 
 // CheckListedRanges is FindStart without a request. It assumes that the objects which s has not listed have no gap.
-func (s *Stream) CheckListedRanges(ctx context.Context, firstOffset uint64, end store.Position) error {
-	_, _, err := s.findFirstRange(ctx, firstOffset, Range{entry: entry{Start: end}}, false)
+func (s *Stream) CheckListedRanges(firstOffset uint64, end store.Position) error {
+	_, _, err := s.findFirstRange(context.Background(), firstOffset, Range{entry: entry{Start: end}}, false)
 	return err
 }
 

@@ -31,6 +31,8 @@ type Collector struct {
 	blockers map[string]bucket.Range
 	// isCopied has the restored logs that no longer need their origin.
 	isCopied map[ids.LogID]bool
+	// deletedEntries has the log of each deletion object in the restore window, or nil unless that log was restored.
+	deletedEntries map[string]*catalog.Log
 	// expiryTime is the store's time at the last search for expired records.
 	expiryTime time.Time
 }
@@ -61,7 +63,7 @@ func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current 
 		return err
 	}
 	p := &pass{bucket: target, now: now, horizon: now.Add(-c.restoreWindow), current: current}
-	p.isPinned, err = c.findPinnedLogs(ctx, target, current)
+	p.isPinned, err = c.findPinnedLogs(ctx, p)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
 	"github.com/saltmarsh/weir/internal/storage/keyindex"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -20,6 +21,8 @@ type keyPlan struct {
 	// has expired in between, so the frames are preferred there.
 	objectOffsets keyindex.Range
 	uploads       []bucket.KeyUpload
+	// firstOffset is that of the checkpoint, from which on the frames should have the keys.
+	firstOffset uint64
 	// markOffset is sequencer.Uploads.KeyOffset.
 	markOffset uint64
 	// keylessOffsets have no live key, which saves the read of their frames.
@@ -29,6 +32,10 @@ type keyPlan struct {
 // planKeys must precede every change of the checkpoint in s.
 func (s *State) planKeys(ctx context.Context) (err error) {
 	state := s.Sequencer
+	s.keys.firstOffset = state.FirstOffset()
+	if s.previous != nil {
+		return nil
+	}
 	recentFloor := state.RecentKeyFloor()
 	s.keys.objectOffsets = keyindex.Range{
 		Start: state.KeyFloor(), End: min(recentFloor, max(state.FindFirstUnsavedKeyOffset(), state.FirstOffset())),
@@ -47,18 +54,23 @@ func (s *State) listLostKeyRanges() []keyindex.Range {
 	for _, upload := range s.keys.uploads {
 		present = append(present, upload.Offsets())
 	}
-	trimmed := keyindex.Range{Start: s.Sequencer.KeyFloor(), End: min(s.keys.objectOffsets.End, s.Sequencer.FirstOffset())}
+	trimmed := keyindex.Range{Start: s.Sequencer.KeyFloor(), End: min(s.keys.objectOffsets.End, s.keys.firstOffset)}
 	return keyindex.SubtractRanges(trimmed, present)
 }
 
 // MayLoseKeys reports whether records that retention has removed may have had live keys that no key object has.
-func (s *State) MayLoseKeys() bool { return len(s.listLostKeyRanges()) > 0 }
+func (s *State) MayLoseKeys() bool {
+	return len(s.listLostKeyRanges()) > 0 || (s.previous != nil && s.previous.MayLoseKeys())
+}
 
 // CountKeyRanges estimates the number of ranges whose frames ReadKeys reads.
 func (s *State) CountKeyRanges() (count int) {
 	start := max(s.Sequencer.KeyFloor(), s.keys.objectOffsets.End)
 	if start == s.keys.keylessOffsets.Start {
 		start = s.keys.keylessOffsets.End
+	}
+	if s.previous != nil {
+		count, start = s.previous.CountKeyRanges(), s.previous.Extent.End.Offset
 	}
 	for _, r := range s.stream.Ranges {
 		if max(r.Start.Offset, start) < min(r.End.Offset, s.Sequencer.RecentKeyFloor()) {
@@ -71,15 +83,23 @@ func (s *State) CountKeyRanges() (count int) {
 // ReadKeys passes those parts of offsets to write whose keys the backup has. It omits the offsets that MayLoseKeys has announced, and
 // those of the records that the backup has lost, which sets FrameLoss. A log refuses keyed appends while it lacks such a range.
 func (s *State) ReadKeys(ctx context.Context, offsets keyindex.Range, write keyindex.KeyWriter) error {
+	if previous := s.previous; previous != nil && offsets.Start < previous.Extent.End.Offset {
+		earlier := keyindex.Range{Start: offsets.Start, End: min(offsets.End, previous.Extent.End.Offset)}
+		err := previous.ReadKeys(ctx, earlier, write)
+		s.FrameLoss, offsets.Start = cmp.Or(s.FrameLoss, previous.FrameLoss), earlier.End
+		if err != nil || offsets.Start == offsets.End {
+			return err
+		}
+	}
 	objectOffsets := keyindex.Range{Start: offsets.Start, End: min(offsets.End, s.keys.objectOffsets.End)}
 	written, objectErr := s.stream.ReadKeyUploads(ctx, s.keys.uploads, objectOffsets, write)
-	if objectErr != nil && !isLoss(objectErr) {
+	if objectErr != nil && !objectsource.IsLoss(objectErr) {
 		return objectErr
 	}
 	for _, missing := range keyindex.SubtractRanges(offsets, append(written, s.listLostKeyRanges()...)) {
 		batch := keyBatch{start: missing.Start, write: write}
 		for _, part := range keyindex.SubtractRanges(missing, []keyindex.Range{s.keys.keylessOffsets}) {
-			if part.Start < s.Sequencer.FirstOffset() && objectErr != nil {
+			if part.Start < s.keys.firstOffset && objectErr != nil {
 				return objectErr
 			}
 			if err := s.addFrameKeys(ctx, part, &batch); err != nil {
@@ -114,7 +134,7 @@ func (s *State) addFrameKeys(ctx context.Context, offsets keyindex.Range, batch 
 	omitOffsets := func(start, end uint64) error {
 		return batch.omitOffsets(keyindex.Range{Start: max(start, offsets.Start), End: min(end, offsets.End)})
 	}
-	from, err := s.stream.FindStart(ctx, max(offsets.Start, s.Sequencer.FirstOffset()), s.Extent.End)
+	from, err := s.stream.FindStart(ctx, max(offsets.Start, s.keys.firstOffset), s.Extent.End)
 	if s.acceptFrameLoss(err) {
 		err = omitOffsets(offsets.Start, from.Offset)
 	}
@@ -141,7 +161,7 @@ func (s *State) addFrameKeys(ctx context.Context, offsets keyindex.Range, batch 
 
 // acceptFrameLoss is false for a listed object that is not found. A segment object may have replaced it, which another listing shows.
 func (s *State) acceptFrameLoss(err error) bool {
-	isAccepted := isLoss(err) && !errors.Is(err, objectstore.ErrNotFound)
+	isAccepted := objectsource.IsLoss(err) && !errors.Is(err, objectstore.ErrNotFound)
 	if isAccepted {
 		s.FrameLoss = cmp.Or(s.FrameLoss, err)
 	}

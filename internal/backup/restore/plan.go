@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/backup/objectsource"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
@@ -24,7 +24,9 @@ type Request struct {
 	// ClusterID may be empty if only one cluster in the store has the requested logs.
 	ClusterID string
 	// TargetClusterID is that of the running cluster, whose own backup is not chosen for a restore of all logs.
-	TargetClusterID string
+	// TargetStoreURL and ClusterVersion are its own store and its version.
+	TargetClusterID, TargetStoreURL string
+	ClusterVersion                  ids.ClusterVersion
 	// Log is empty for all logs.
 	Log string
 	// ToTime is zero for the latest state.
@@ -41,12 +43,18 @@ type Plan struct {
 	// Latest is the newest catalog of the source, whatever the requested time. It has the revocations of tokens.
 	Latest *catalog.State
 	// Logs is ordered by ID.
-	Logs           []LogPlan
-	DamagedObjects []string
+	Logs []LogPlan
+	// MarkerErr describes a lost or damaged marker, and DamagedTails each tail object whose logs are unknown.
+	MarkerErr    error
+	DamagedTails []string
+	// UnlistedLogs has the logs that have uploaded records, but are newer than Latest. Only a plan for all logs has any.
+	UnlistedLogs map[ids.LogID]bool
 	// OtherDeletedLogs has the deleted logs of the name that PlanUndelete has not selected, newest first.
 	OtherDeletedLogs []ids.LogID
 
 	request Request
+	// clusterIDs has the clusters in the requested store.
+	clusterIDs []string
 	// catalogTime is that of the last upload of the catalog of the requested time, or zero.
 	catalogTime time.Time
 	// sources has the origins of Logs.
@@ -78,7 +86,13 @@ func (p *Plan) planLogs(ctx context.Context) error {
 		selected[log.Log.ID] = true
 	}
 	readsFrames := p.request.ReadConcurrency > 0 || !p.request.ToTime.IsZero()
-	index, err := p.Source.LoadIndex(ctx, func(log ids.LogID) bool { return selected[log] }, !readsFrames)
+	p.UnlistedLogs = map[ids.LogID]bool{}
+	index, err := p.Source.LoadIndex(ctx, func(log ids.LogID) bool {
+		if log >= p.Latest.NextLogID && p.request.Log == "" {
+			p.UnlistedLogs[log] = true
+		}
+		return selected[log]
+	}, !readsFrames)
 	if err != nil {
 		return err
 	}
@@ -91,7 +105,7 @@ func (p *Plan) planLogsIn(ctx context.Context, index *bucket.Index) error {
 		origins = append(origins, log.Log.Origin)
 	}
 	p.sources = NewSources(p.request.OpenBucket, origins)
-	p.DamagedObjects = append(p.DamagedObjects, index.DamagedObjects...)
+	p.DamagedTails = index.DamagedObjects
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(p.request.ReadConcurrency, bucket.RestoreConcurrency))
 	for position := range p.Logs {
@@ -101,27 +115,17 @@ func (p *Plan) planLogsIn(ctx context.Context, index *bucket.Index) error {
 			if state != nil && p.request.ReadConcurrency > 0 {
 				err = state.verify(ctx)
 			}
-			if err != nil && !isLoss(err) {
+			if err != nil && !objectsource.IsLoss(err) {
 				return fmt.Errorf("log %q: %w", log.Log.Name, err)
+			}
+			if err == nil {
+				log.Origin, err = p.convertOrigin(log.Origin)
 			}
 			log.Err = err
 			return nil
 		})
 	}
 	return group.Wait()
-}
-
-// removeAbsentLogs removes the logs that did not exist at the requested time. Of two with one name, the later one counts if it
-// has a state then.
-func (p *Plan) removeAbsentLogs() {
-	owners := map[string]ids.LogID{}
-	for _, log := range p.Logs {
-		_, isTaken := owners[log.Log.Name]
-		if !p.laterLogs[log.Log.ID] || log.Origin != nil || (log.Err != nil && !isTaken) {
-			owners[log.Log.Name] = log.Log.ID
-		}
-	}
-	p.Logs = slices.DeleteFunc(p.Logs, func(log LogPlan) bool { return owners[log.Log.Name] != log.Log.ID })
 }
 
 // selectSource never guesses between clusters, because the one that has uploaded last may be a rehearsal.
@@ -140,7 +144,7 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 		if request.ClusterID == "" && request.Log == "" && id == request.TargetClusterID {
 			continue
 		}
-		plan := &Plan{Source: bucket.New(objects, options, id), request: request, laterLogs: map[ids.LogID]bool{}}
+		plan := &Plan{Source: bucket.New(objects, options, id), request: request, clusterIDs: clusterIDs, laterLogs: map[ids.LogID]bool{}}
 		changeTime, err := plan.selectLogs(ctx)
 		if errors.Is(err, envelope.ErrWrongKey) || errors.Is(err, envelope.ErrPlaintext) {
 			// A cluster that was started with a wrong key, for a restore that has failed, must not hide the source.
@@ -151,16 +155,21 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 		if err != nil {
 			return nil, fmt.Errorf("read the backup of cluster %s, one of %v: %w", id, clusterIDs, err)
 		}
+		remark := "; it has deleted that log, which needs 'weir log undelete' or --to-time"
 		if len(plan.Logs) > 0 || (request.ClusterID != "" && request.Log == "" && plan.Latest != nil) {
-			plans = append(plans, plan)
-			descriptions = append(descriptions,
-				fmt.Sprintf("%s (%d logs, catalog of %s)", id, len(plan.Latest.Logs()), changeTime.UTC().Format(time.RFC3339)))
+			plans, remark = append(plans, plan), ""
+		} else if hasDeleted, err := plan.hasDeletedRequestedLog(ctx); err != nil {
+			return nil, err
+		} else if !hasDeleted {
+			continue
 		}
+		descriptions = append(descriptions,
+			fmt.Sprintf("%s (%d logs, catalog of %s%s)", id, len(plan.Latest.Logs()), changeTime.UTC().Format(time.RFC3339), remark))
 	}
 	switch {
-	case len(plans) == 1:
+	case len(plans) == 1 && len(descriptions) == 1:
 		return plans[0], nil
-	case len(plans) > 1:
+	case len(plans) > 0:
 		return nil, fmt.Errorf("%w: %s has the backups of several clusters; select one with --cluster-id: %s",
 			catalog.ErrPrecondition, request.StoreURL, strings.Join(descriptions, ", "))
 	case request.Log != "":
@@ -168,66 +177,4 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 			catalog.ErrLogNotFound, request.StoreURL, request.Log, clusterIDs)
 	}
 	return nil, fmt.Errorf("%w: %s has no matching backup with logs; the clusters there are %v", catalog.ErrPrecondition, request.StoreURL, clusterIDs)
-}
-
-// selectLogs sets Latest and Logs, unless the source has no catalog. It returns the time of Latest.
-func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error) {
-	// The marker has nothing that a restore needs, but another format in it is a refusal.
-	if err := p.Source.CheckMarker(ctx); isLoss(err) && !errors.Is(err, envelope.ErrFormat) {
-		p.DamagedObjects = append(p.DamagedObjects, err.Error())
-	} else if err != nil {
-		return changeTime, err
-	}
-	objects, err := p.Source.ListCatalogs(ctx)
-	if err != nil || len(objects) == 0 {
-		return changeTime, err
-	}
-	p.Latest, err = p.Source.ReadCatalog(ctx, objects[0])
-	if err != nil {
-		return changeTime, err
-	}
-	current := slices.IndexFunc(objects, func(object bucket.Object) bool {
-		return p.request.ToTime.IsZero() || !object.Time.After(p.request.ToTime)
-	})
-	if current < 0 {
-		current = len(objects)
-	} else {
-		p.catalogTime = objects[current].Time
-	}
-	// A log takes appends a few seconds before a catalog object has it, so the next object counts too.
-	isListed := map[ids.LogID]bool{}
-	for _, index := range []int{current, current - 1} {
-		if index < 0 || index == len(objects) {
-			continue
-		}
-		state := p.Latest
-		if index > 0 {
-			state, err = p.Source.ReadCatalog(ctx, objects[index])
-			if err != nil {
-				return changeTime, err
-			}
-		}
-		for _, log := range state.Logs() {
-			// The records of a restored log are older than the log, so they do not show that it has existed.
-			isCandidate := index == current || (!isListed[log.ID] && !isRestoredAfter(log, p.request.ToTime))
-			if isCandidate && !log.Deleting && (p.request.Log == "" || log.Name == p.request.Log) {
-				isListed[log.ID], p.laterLogs[log.ID] = true, index != current
-				p.addLog(log)
-			}
-		}
-	}
-	return objects[0].Time, nil
-}
-
-// isRestoredAfter relies on a restore being a recovery without a survivor.
-func isRestoredAfter(log *catalog.Log, toTime time.Time) bool {
-	return slices.ContainsFunc(log.Recoveries, func(r catalog.Recovery) bool { return r.Survivor == 0 && r.Time().After(toTime) })
-}
-
-func (p *Plan) addLog(log *catalog.Log) {
-	source := catalog.RestoreSource{Log: log}
-	if latest := p.Latest.Log(log.ID); latest != nil {
-		source.MaxOffset = latest.MinOffset()
-	}
-	p.Logs = append(p.Logs, LogPlan{RestoreSource: source})
 }

@@ -34,12 +34,16 @@ func PlanUndelete(ctx context.Context, source *bucket.Bucket, current *catalog.S
 			plan.Logs = []LogPlan{{RestoreSource: catalog.RestoreSource{Log: log, IsDeleted: true}}}
 		}
 	}
-	if len(plan.Logs) == 0 && len(plan.OtherDeletedLogs) > 0 {
+	if lastID := current.FindLastDeletedLog(request.Log); logID == 0 && len(plan.Logs) > 0 && plan.Logs[0].Log.ID < lastID {
+		return nil, fmt.Errorf("%w: the backup lacks the last deleted log %q, with log_id=%d. If it has any of its records, repeat the command "+
+			"10 s after an outage of the object store has ended. The earlier log of that name needs --log-id %d",
+			catalog.ErrPrecondition, request.Log, lastID, plan.Logs[0].Log.ID)
+	} else if len(plan.Logs) == 0 && len(plan.OtherDeletedLogs) > 0 {
 		return nil, fmt.Errorf("%w: the deleted logs called %q have the IDs %v, and not log_id=%d",
 			catalog.ErrLogNotFound, request.Log, plan.OtherDeletedLogs, logID)
 	} else if len(plan.Logs) == 0 {
 		return nil, fmt.Errorf("%w: the backup has no deletion of a log %q. Undelete a topic partition by partition, from %q on. "+
-			"If the object store has missed the deletion, use 'weir restore' with --to-time",
+			"After an outage of the object store, repeat the command 10 s later",
 			catalog.ErrLogNotFound, request.Log, catalog.FormatPartitionName(request.Log, 0))
 	}
 	// The segment objects of a closed log are complete, which saves the read of all tail objects.

@@ -14,6 +14,8 @@ import (
 // Origin names the state from which a restored log starts. Each of Voters builds that state from the objects by itself.
 type Origin struct {
 	StoreURL string
+	// IsInOtherStore means that StoreURL was not the store of the restoring cluster, whose URL may change. It is false below cluster version 5.
+	IsInOtherStore bool
 	// ClusterID, LogID, Generation and HistoryNonce name the stream in the backup.
 	ClusterID    string
 	LogID        ids.LogID
@@ -168,7 +170,7 @@ func (o *Origin) toMessage() *catalogv1.Origin {
 		StoreUrl: o.StoreURL, ClusterId: o.ClusterID, LogId: uint64(o.LogID), HistoryNonce: o.HistoryNonce,
 		CheckpointIndex: o.CheckpointIndex, EndByte: o.EndByte, StateHash: o.StateHash, Voters: convertIntegers[uint64](o.Voters),
 		Generation: o.Generation, EndOffset: o.EndOffset, InPlace: o.IsInPlace, NeedsTails: o.NeedsTails, Parent: o.Parent.toMessage(),
-		FirstOffset: o.FirstOffset, HasToTime: o.HasToTime,
+		FirstOffset: o.FirstOffset, HasToTime: o.HasToTime, InOtherStore: o.IsInOtherStore,
 	}
 }
 
@@ -181,6 +183,6 @@ func parseOrigin(message *catalogv1.Origin) *Origin {
 		HistoryNonce: message.HistoryNonce, CheckpointIndex: message.CheckpointIndex, EndByte: message.EndByte,
 		StateHash: message.StateHash, Voters: convertIntegers[ids.ReplicaID](message.Voters),
 		Generation: message.Generation, EndOffset: message.EndOffset, IsInPlace: message.InPlace, NeedsTails: message.NeedsTails,
-		Parent: parseOrigin(message.Parent), FirstOffset: message.FirstOffset, HasToTime: message.HasToTime,
+		Parent: parseOrigin(message.Parent), FirstOffset: message.FirstOffset, HasToTime: message.HasToTime, IsInOtherStore: message.InOtherStore,
 	}
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,7 +29,11 @@ const maxConcurrentDeletions = 64
 // closingTimeout is how long DeleteLogs waits while no closing log completes its last upload.
 const closingTimeout = 10 * time.Second
 
+// errUnprepared leaves a change of the catalog, so that PrepareDeletion can run.
+var errUnprepared = errors.New("the deletion is not prepared")
+
 // PrepareDeletion is called with the logs of state that are about to be marked. needsUpload makes them close first.
+// It runs outside a change of the catalog, and so delays no other.
 type PrepareDeletion func(ctx context.Context, state *catalog.State, logs []*catalog.Log) (needsUpload bool, err error)
 
 // DeleteLogs deletes the logs that selectLogs returns for the catalog at the commit. A first catalog change marks them,
@@ -45,7 +50,7 @@ func (c *Cluster) DeleteLogs(
 		reachable := map[ids.NodeID]bool{}
 		var probed, prepared []*catalog.Log
 		var needsUpload bool
-		state, err = c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
+		buildMark := func(state *catalog.State) (delta catalog.Delta, _ error) {
 			selected, err := selectLogs(state)
 			if err != nil {
 				return delta, err
@@ -67,18 +72,21 @@ func (c *Cluster) DeleteLogs(
 					delta.DeleteLogs = append(delta.DeleteLogs, part.DeleteLogs...)
 				}
 			}
-			if !slices.Equal(logs, prepared) {
-				needsUpload, err = prepare(ctx, state, logs)
-				if err != nil {
-					return catalog.Delta{}, err
-				}
-				prepared = logs
+			if !slices.EqualFunc(logs, prepared, (*catalog.Log).IsSameForBackup) {
+				return catalog.Delta{}, errUnprepared
 			}
 			for index := 0; needsUpload && index < len(delta.PutLogs); index++ {
 				delta.PutLogs[index].Deleting, delta.PutLogs[index].Closing = false, true
 			}
 			return delta, nil
-		})
+		}
+		for state, err = c.UpdateCatalog(ctx, buildMark); errors.Is(err, errUnprepared); {
+			prepared = logs
+			needsUpload, err = prepare(ctx, state, logs)
+			if err == nil {
+				state, err = c.UpdateCatalog(ctx, buildMark)
+			}
+		}
 		hasBegun = hasBegun || err == nil
 		if err == nil && needsUpload {
 			state, err = c.waitForLastUploads(ctx, logs)

@@ -35,13 +35,10 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	expectedOffsets, pendingLogs := s.waitForUploads(ctx, state)
 	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
 	s.waitForCopies(ctx, state)
-	s.Backup.WaitForCatalog(ctx, state, uploadTimeout)
+	storeErr := s.Backup.VerifyStore(ctx, state, uploadTimeout)
 	plan, err := s.Backup.PlanRestore(ctx, request, true)
 	if err != nil {
-		if storeErr := s.Backup.WaitForStore(ctx); storeErr != nil {
-			err = fmt.Errorf("%w; %w", err, storeErr)
-		}
-		return nil, convertStoreError(err)
+		return nil, convertStoreError(errors.Join(err, storeErr))
 	}
 	response := &weirv1.VerifyBackupResponse{}
 	addFailure := func(failure *weirv1.BackupLog) {
@@ -50,7 +47,10 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 			response.Failures = append(response.Failures, failure)
 		}
 	}
-	for _, description := range plan.DamagedObjects {
+	if err := errors.Join(storeErr, plan.MarkerErr); err != nil {
+		addFailure(&weirv1.BackupLog{Error: err.Error()})
+	}
+	for _, description := range plan.DamagedTails {
 		addFailure(&weirv1.BackupLog{Error: description})
 	}
 	plans := map[ids.LogID]*restore.LogPlan{}
@@ -66,8 +66,10 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 		switch logPlan := plans[log.ID]; {
 		case logPlan == nil:
 			addFailure(&weirv1.BackupLog{Name: log.Name, Error: "the catalog in the backup lacks the log"})
-		case logPlan.Err != nil || logPlan.Warning != nil:
-			addFailure(convertLogPlan(log.Name, logPlan, errors.Join(logPlan.Err, logPlan.Warning)))
+		case logPlan.Err != nil:
+			addFailure(convertLogPlan(log.Name, logPlan, logPlan.Err))
+		case len(logPlan.Warnings) > 0:
+			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("its restore %w", logPlan.Warnings[0])))
 		case logPlan.DependsOnOrigin():
 			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("its history is still being copied from the backup of cluster %s", log.Origin.ClusterID)))
 		case !isKnown:

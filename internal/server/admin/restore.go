@@ -49,7 +49,7 @@ func (s *Service) Restore(ctx context.Context, request *weirv1.RestoreRequest) (
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	selection := restore.Request{StoreURL: request.ObjectStore, ClusterID: request.ClusterId, TargetClusterID: state.ClusterID, Log: request.Log}
+	selection := restore.Request{StoreURL: request.ObjectStore, ClusterID: request.ClusterId, Log: request.Log}
 	if request.ToTimeUnixNanos != 0 {
 		selection.ToTime = time.Unix(0, request.ToTimeUnixNanos)
 	}
@@ -69,7 +69,7 @@ func (s *Service) newRestoration(request *weirv1.RestoreRequest, plan *restore.P
 }
 
 func (r *restoration) run(ctx context.Context) error {
-	if err := r.selectLogs(r.cluster.Catalog()); err != nil || !r.request.Confirm {
+	if err := r.selectLogs(ctx, r.cluster.Catalog()); err != nil || !r.request.Confirm {
 		return err
 	}
 	if err := r.createLogs(ctx); err != nil {
@@ -112,13 +112,20 @@ func (r *restoration) warnOfLostKeys(names []string, cause string) {
 }
 
 // selectLogs fills absent, names and the response. It fails if a log has another's name, or if the logs do not fit.
-func (r *restoration) selectLogs(state *catalog.State) error {
+func (r *restoration) selectLogs(ctx context.Context, state *catalog.State) error {
 	response := r.response
-	for _, description := range r.plan.DamagedObjects {
+	if r.plan.MarkerErr != nil {
+		r.addWarning("the backup's marker is unreadable: %v", r.plan.MarkerErr)
+	}
+	for _, description := range r.plan.DamagedTails {
 		r.addWarning("the logs in a damaged object may end early: %s", description)
 	}
+	if count := len(r.plan.UnlistedLogs); count > 0 {
+		r.addWarning("%d logs are not restored although the backup has records of them, because they are newer than its newest catalog object; "+
+			"later changes of settings and tokens are missing too", count)
+	}
 	var failures []*weirv1.BackupLog
-	renamedCopies := r.findRenamedCopies(state)
+	renamedCopies := r.findRenamedCopies(ctx, state)
 	for index := range r.plan.Logs {
 		log := &r.plan.Logs[index]
 		name, existing := r.getName(log), state.LogByName(r.getName(log))
@@ -138,17 +145,22 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 			r.absent[replicaCount] = append(r.absent[replicaCount], log)
 			response.SizeBytes += log.SizeBytes
 		case r.isRestoredAlready(existing, log):
-			// The source may have advanced since then.
 			description.NextOffset = existing.FindRestoredOffset()
+		case r.isRestoredEarlier(ctx, existing, log):
+			description.NextOffset = existing.FindRestoredOffset()
+			r.addWarning("an earlier call has restored log %q up to offset %d, and the backup now ends at offset %d", name, description.NextOffset, log.NextOffset)
 		case catalog.IsInternalLog(name):
 			r.addWarning("the cluster has the internal log %q, so the members of its Kafka groups join again", name)
 			continue
+		case isOfSameSource(existing, log):
+			return fmt.Errorf("log %q %w: an earlier call has restored it up to offset %d, and this one would up to offset %d; "+
+				"give the restored log another name with --as", name, catalog.ErrAlreadyExists, existing.FindRestoredOffset(), log.NextOffset)
 		default:
 			return fmt.Errorf("log %q %w; give the restored log another name with --as, or delete the existing one if it has never had a record",
 				name, catalog.ErrAlreadyExists)
 		}
-		if log.Warning != nil {
-			r.addWarning("log %q ends at offset %d, because %v", name, log.NextOffset, log.Warning)
+		for _, warning := range log.Warnings {
+			r.addWarning("log %q %v", name, warning)
 		}
 		if log.MayLoseKeys {
 			r.namesWithoutKeys = append(r.namesWithoutKeys, name)
@@ -181,7 +193,7 @@ func (r *restoration) selectLogs(state *catalog.State) error {
 
 // findRenamedCopies returns the names under which state has whole copies of the logs whose own names are in use or have used their
 // offsets. The restore of a cluster cannot rename a log, so the operator restores those singly first.
-func (r *restoration) findRenamedCopies(state *catalog.State) map[*restore.LogPlan]string {
+func (r *restoration) findRenamedCopies(ctx context.Context, state *catalog.State) map[*restore.LogPlan]string {
 	if r.request.Log != "" {
 		return nil
 	}
@@ -204,7 +216,7 @@ func (r *restoration) findRenamedCopies(state *catalog.State) map[*restore.LogPl
 		}
 		copyName := copyNames[sourceKey{log.Origin.ClusterID, log.Origin.LogID, log.Origin.EndByte}]
 		existing := cmp.Or(state.LogByName(log.Log.Name), state.FindPartition(log.Log.Partition()))
-		isUnavailable := existing != nil && !r.isRestoredAlready(existing, log)
+		isUnavailable := existing != nil && !r.isRestoredAlready(existing, log) && !r.isRestoredEarlier(ctx, existing, log)
 		if copyName != "" && (isUnavailable || (existing == nil && state.CheckRestoredOffsets(log.Log, &log.RestoreSource) != nil)) {
 			renamedCopies[log] = copyName
 		}
@@ -212,19 +224,32 @@ func (r *restoration) findRenamedCopies(state *catalog.State) map[*restore.LogPl
 	return renamedCopies
 }
 
-// isRestoredAlready reports whether existing is what an earlier call has made of log. A single log, or a time, must match exactly.
-func (r *restoration) isRestoredAlready(existing *catalog.Log, log *restore.LogPlan) bool {
+// isOfSameSource reports whether existing was restored from the log of which log is a state.
+func isOfSameSource(existing *catalog.Log, log *restore.LogPlan) bool {
 	origin := existing.Origin
-	switch {
-	case existing.Deleting || existing.Closing || (origin == nil) != (log.Origin == nil):
-		return false
-	case origin == nil:
+	return origin != nil && log.Origin != nil && !existing.Deleting && !existing.Closing &&
+		origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID
+}
+
+// isRestoredAlready reports whether an earlier call has created existing with the records of log.
+func (r *restoration) isRestoredAlready(existing *catalog.Log, log *restore.LogPlan) bool {
+	if existing.Origin == nil && log.Origin == nil {
 		// An empty log loses nothing, and this one uses none of its offsets.
-		return !log.IsDeleted && existing.FirstOffset > max(log.MaxOffset, log.Log.MinOffset())
-	case r.request.Log != "" || r.request.ToTimeUnixNanos != 0:
-		return origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID && origin.EndByte == log.Origin.EndByte
+		return !existing.Deleting && !existing.Closing && !log.IsDeleted && existing.FirstOffset > max(log.MaxOffset, log.Log.MinOffset())
 	}
-	return origin.ClusterID == log.Origin.ClusterID && origin.LogID == log.Origin.LogID
+	return isOfSameSource(existing, log) && existing.Origin.EndByte == log.Origin.EndByte && existing.Origin.EndOffset == log.Origin.EndOffset
+}
+
+// isRestoredEarlier reports whether this call continues one that has also asked for the latest state of log, which has advanced since.
+// Once a single log takes appends, nothing remains to be continued.
+func (r *restoration) isRestoredEarlier(ctx context.Context, existing *catalog.Log, log *restore.LogPlan) bool {
+	if !isOfSameSource(existing, log) || existing.Origin.HasToTime || r.request.ToTimeUnixNanos != 0 {
+		return false
+	} else if r.request.Log == "" {
+		return true
+	}
+	view := r.surveyLogs(ctx, r.cluster.Catalog(), []*catalog.Log{existing}).viewLog(existing)
+	return !view.canCommit()
 }
 
 // selectTokens returns the tokens to add to state. They are the latest ones, so that no restore undoes a revocation.

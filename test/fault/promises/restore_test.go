@@ -76,16 +76,12 @@ func (s *scenario) checkRestoreToTime(c *checker) {
 	toTimeNanos = min(toTimeNanos, time.Now().Add(-r.Now()/2).UnixNano())
 	var all, actual []observation
 	expectedCount := 0
-	hasClockStep := false
-	startTime := time.Now().Add(-r.Now())
 	for _, offset := range facts.offsets {
 		record := facts.byOffset[offset]
 		all = append(all, record.observation)
 		if record.timestampNanos <= toTimeNanos {
 			expectedCount++
 		}
-		recordTime := time.Unix(0, record.timestampNanos).Sub(startTime)
-		hasClockStep = hasClockStep || recordTime > record.knownTime+time.Second
 	}
 	const copyName = "earlier"
 	_, err := r.Client.Admin().Restore(r.Context(), &weirv1.RestoreRequest{
@@ -103,9 +99,6 @@ func (s *scenario) checkRestoreToTime(c *checker) {
 			}
 		}
 	})
-	if hasClockStep {
-		expectedCount = min(max(expectedCount, len(actual)), len(all)) // The known issue to-time-clock.
-	}
 	r.Require(slices.Equal(all[:expectedCount], actual), "a restore to a time has the records up to it",
-		"%d records, expected %d; hasClockStep=%t", len(actual), expectedCount, hasClockStep)
+		"%d records, expected %d", len(actual), expectedCount)
 }

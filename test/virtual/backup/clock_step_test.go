@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -23,9 +23,8 @@ func TestRestoreToATimeOmitsLaterRecordsAfterAClockStep(t *testing.T) {
 		require.NoError(t, err)
 		appendValues(t, c, "log", 10, 20, 100)
 		verifyBackup(t, c)
-		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "earlier", ToTimeUnixNanos: time.Now().UnixNano()})
-		recordCount := len(readValues(t, c, "earlier"))
-		require.GreaterOrEqual(t, recordCount, 10)
-		knownbug.ExpectFailure(t, "to-time-clock", func(t require.TestingT) { require.Equal(t, 10, recordCount) })
+		response := restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "earlier", ToTimeUnixNanos: time.Now().UnixNano()})
+		require.Len(t, readValues(t, c, "earlier"), 10)
+		require.Contains(t, fmt.Sprint(response.Warnings), "omits the offsets from 10 to 20")
 	})
 }

@@ -806,7 +806,9 @@ type Origin struct {
 	// From cluster version 5.
 	HasToTime bool `protobuf:"varint,30,opt,name=has_to_time,json=hasToTime,proto3" json:"has_to_time,omitempty"`
 	// From cluster version 5.
-	FirstOffset   uint64 `protobuf:"varint,31,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	FirstOffset uint64 `protobuf:"varint,31,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// From cluster version 5.
+	InOtherStore  bool `protobuf:"varint,32,opt,name=in_other_store,json=inOtherStore,proto3" json:"in_other_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,13 @@ func (x *Origin) GetFirstOffset() uint64 {
 		return x.FirstOffset
 	}
 	return 0
+}
+
+func (x *Origin) GetInOtherStore() bool {
+	if x != nil {
+		return x.InOtherStore
+	}
+	return false
 }
 
 type Recovery struct {
@@ -1504,7 +1513,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
 	"\aclosing\x18) \x01(\bR\aclosing\x12#\n" +
-	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\"\xec\x03\n" +
+	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\"\x92\x04\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +
@@ -1527,7 +1536,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"needsTails\x12/\n" +
 	"\x06parent\x18\r \x01(\v2\x17.weir.catalog.v1.OriginR\x06parent\x12\x1e\n" +
 	"\vhas_to_time\x18\x1e \x01(\bR\thasToTime\x12!\n" +
-	"\ffirst_offset\x18\x1f \x01(\x04R\vfirstOffset\"\xd9\x02\n" +
+	"\ffirst_offset\x18\x1f \x01(\x04R\vfirstOffset\x12$\n" +
+	"\x0ein_other_store\x18  \x01(\bR\finOtherStore\"\xd9\x02\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
