@@ -65,7 +65,7 @@ report_steps() {
 # Go 1.26 shares one of its contexts among the timers of a synctest bubble: see journal/bug-race-detector-crash.md.
 is_race_detector_crash() {
   ! grep --quiet --extended-regexp '^ *--- FAIL|^panic:|^fatal error:|DATA RACE' "$1" &&
-    grep --quiet --extended-regexp 'ThreadSanitizer: CHECK failed|^runtime\.\(\*timer\)\.(maybeRunChan|modify)' "$1"
+    grep --quiet --extended-regexp 'ThreadSanitizer: CHECK failed|^SIGSEGV: |^runtime\.\(\*timer\)\.(maybeRunChan|modify)' "$1"
 }
 
 # run_race_detector PACKAGE_COUNT PACKAGE... runs the short and long tests of PACKAGE_COUNT packages at a time.
