@@ -375,6 +375,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
 - [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
+- [operations-4: without the object store, a smaller log gave up its last readable copies](bug-operations-4-shrink-without-store.md)
 - [The origin of a deleted log was collected within that log's restore window](bug-origin-of-a-deleted-log.md)
 - [probe-aliasing: a leader with a small CPU quota was not replaced](bug-probe-aliasing-cpu-quota.md)
 - [procedures-1: `log recover` keeps a store without its first segment](bug-procedures-1-missing-first-segment.md)

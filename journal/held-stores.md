@@ -33,4 +33,3 @@ The fetch stops at 7/8 of the limit, because the default limit moves with the fr
 - A restart forgets how far the objects were read, and what the audit has found.
 - A held store serves no read. It supplies its records by uploading them again.
 - An inherited store that has become the replica's own, and whose recent keys are damaged, is still truncated once another replica has sent an intact copy of each frame.
-- The controller still waits for the retiring replicas that a node of v0.4.0 reports as unchecked.

@@ -68,6 +68,7 @@ func (r *releaser) releaseHeldStores(ctx context.Context, local *node.Node) (fir
 		r.local, r.stores = local, map[store.Name]*heldStore{}
 	}
 	r.storeErr = nil
+	r.checkHolders(ctx, local)
 	for _, name := range local.ListHeldStores() {
 		if r.member.Catalog().IsLogDeleted(name.Log) {
 			r.removeStore(name)

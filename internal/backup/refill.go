@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/peer/fetcher"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -66,13 +68,17 @@ func (s *Service) planRefill(local *node.Node) (plan refillPlan) {
 			plan.candidates = append(plan.candidates, evictionCandidate{log: log, start: history.Extent.Start})
 		}
 	}
-	plan.roomBytes = s.tiering.policy.computeRoom(uploadedBytes, local.GetDiskFreeBytes())
+	policy := s.tiering.policy
+	if s.hasEndedBackup() {
+		policy.LocalHistoryBytes = math.MaxInt64 // Only the disks have the records.
+	}
+	plan.roomBytes = policy.computeRoom(uploadedBytes, local.GetDiskFreeBytes())
 	if len(plan.candidates) == 0 || plan.roomBytes <= s.tiering.insufficientRoomBytes.Load() || local.IsDiskFull() {
 		return refillPlan{}
 	}
 	isDependent := map[ids.LogID]bool{}
 	for _, log := range s.listDependentLogs(local) {
-		isDependent[log.ID] = true
+		isDependent[log.ID] = !s.hasEndedBackup()
 	}
 	plan.candidates = slices.DeleteFunc(plan.candidates, func(candidate evictionCandidate) bool { return isDependent[candidate.log] })
 	slices.SortFunc(plan.candidates, compareAges)
@@ -105,7 +111,8 @@ func (s *Service) refillPieces(ctx context.Context, local *node.Node, plan refil
 				return nil
 			}
 			var isReserved bool
-			err := local.RefillPiece(ctx, candidate.log, candidate.start, pieceBytes, func(sizeBytes uint64) bool {
+			request := fetcher.Refill{Log: candidate.log, Replicas: s.listOtherReplicas(candidate.log), Start: candidate.start, SizeBytes: pieceBytes}
+			err := local.RefillPiece(ctx, request, func(sizeBytes uint64) bool {
 				mutex.Lock()
 				defer mutex.Unlock()
 				isReserved = sizeBytes <= roomBytes
@@ -126,6 +133,15 @@ func (s *Service) refillPieces(ctx context.Context, local *node.Node, plan refil
 	}
 	_ = group.Wait() // firstErr has the failures.
 	return hasProgress, firstErr
+}
+
+// listOtherReplicas includes those that the log has released, and that the catalog still lists.
+func (s *Service) listOtherReplicas(id ids.LogID) []ids.ReplicaID {
+	log := s.member.Catalog().Log(id)
+	if log == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Collect(log.Replicas()), func(replica ids.ReplicaID) bool { return replica.Node() == s.member.NodeID() })
 }
 
 // describeRefill returns "" unless the node has evicted records and room for them. The loss of another disk could then leave them in the

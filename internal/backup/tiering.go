@@ -13,6 +13,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -40,6 +41,7 @@ type Tiering struct {
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
 	damagedLogs   damagedLogTable
+	holders       holderTable
 	// insufficientRoomBytes is a room that the next piece of a refill is known to exceed.
 	insufficientRoomBytes atomic.Uint64
 	// failedReads has, by log, the offset of an evicted record whose object a query could not use.
@@ -48,7 +50,7 @@ type Tiering struct {
 
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
-	t := &Tiering{policy: policy}
+	t := &Tiering{policy: policy, holders: holderTable{isCopied: map[*catalog.Log]bool{}}}
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t
 }

@@ -57,8 +57,8 @@ func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
 }
 
 // RefillPiece is that of fetcher.Fetcher.
-func (n *Node) RefillPiece(ctx context.Context, log ids.LogID, start store.Position, sizeBytes uint64, reserveBytes func(uint64) bool) error {
-	return n.fetcher.RefillPiece(ctx, log, start, sizeBytes, reserveBytes)
+func (n *Node) RefillPiece(ctx context.Context, request fetcher.Refill, reserveBytes func(uint64) bool) error {
+	return n.fetcher.RefillPiece(ctx, request, reserveBytes)
 }
 
 // FetchFrames is ExportFrames for the other replicas of log. It needs no buffer.

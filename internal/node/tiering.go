@@ -34,6 +34,16 @@ type ObjectSource interface {
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
 	// ShouldHold reports whether a dropped store of log may have the only intact copy of uploaded records. It does not block.
 	ShouldHold(log ids.LogID) bool
+	// ListUncheckedLogs returns the logs whose retiring replica on this node must stay a source of uploaded records. It does not block.
+	ListUncheckedLogs() []ids.LogID
+}
+
+// ListUncheckedLogs is that of ObjectSource.
+func (n *Node) ListUncheckedLogs() []ids.LogID {
+	if n.config.Objects == nil {
+		return nil
+	}
+	return n.config.Objects.ListUncheckedLogs()
 }
 
 // getHoldPredicate returns engine.Options.ShouldHold, which is nil on a node without the service that removes held stores.

@@ -48,6 +48,9 @@ func (s *session) reconcileLeaders(
 	response.ArchivesOutdated = examined == nil || position.IsAfter(examined.Position())
 	// A held store may have the last intact copy of a record, and is listed until its archive is.
 	response.HasArchives = len(s.node.ListHeldStores()) > 0 || s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
+	for _, log := range s.node.ListUncheckedLogs() {
+		response.UncheckedLogIds = append(response.UncheckedLogIds, uint64(log))
+	}
 	if err != nil {
 		response.NeedsCatalog = position.IsAfter(s.Catalog().Position()) && !s.canRelay()
 		return response

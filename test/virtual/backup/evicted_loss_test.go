@@ -9,23 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
-
-// expectUnreadableRecords is an expected failure of reading each of expected from log.
-func expectUnreadableRecords(t *testing.T, c *virtual.Cluster, bugID, log string, expected []client.StoredRecord) {
-	knownbug.ExpectFailure(t, bugID, func(check require.TestingT) {
-		for _, record := range expected {
-			page, err := c.Client.Read(t.Context(), log, client.AtOffset(record.Offset), 1)
-			require.NoError(check, err)
-			require.Equal(t, []client.StoredRecord{record}, page.Records)
-		}
-	})
-}
 
 func TestOriginalThatIsStoppedForAWindowKeepsItsEvictedRecords(t *testing.T) {
 	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {

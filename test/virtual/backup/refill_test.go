@@ -4,17 +4,23 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
+
+// pieceGenerationField is in the names of fetched files that are not part of their store yet.
+const pieceGenerationField = "-40000000-"
 
 // waitForRefill waits until every replica of log has its records from offset on.
 func waitForRefill(t *testing.T, c *virtual.Cluster, log string, offset uint64) {
@@ -146,6 +152,45 @@ func TestAuditReplacesAnEvictedObjectFromAnotherReplica(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		c.Nodes[2].Stop()
+		requireQueries(t, c, "log", expected)
+	})
+}
+
+func TestShrinkingWithoutTheStoreKeepsTheUploadedHistory(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, keepAllBytes, func(t *testing.T, c *virtual.Cluster) {
+		survivor := c.Nodes[0]
+		setLimit(survivor, 0)
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 4)
+		time.Sleep(2 * maxLoss)
+		expected := readRecords(t, c, "log")
+		require.Greater(t, slices.Max(listFirstLocalOffsets(t, c, "log")), expected[100].Offset)
+		for _, node := range c.Nodes {
+			node.Stop()
+			node.Settings.ObjectStore = config.ObjectStore{URL: "none", RestoreWindow: config.DefaultRestoreWindow}
+			node.Start()
+		}
+		// The refill fails until the change has had its time.
+		survivor.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OpWrite && strings.Contains(path, pieceGenerationField) {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		})
+		// A smaller log gives up its drained nodes first.
+		for _, node := range c.ListOthers(survivor) {
+			c.WaitUntil("the node is drained", func(ctx context.Context) error {
+				_, err := c.Admin().DrainNode(ctx, &weirv1.DrainNodeRequest{Node: node.Name})
+				return err
+			})
+		}
+		time.Sleep(maxLoss)
+		_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "log", ReplicaCount: new(uint32(1)), Confirm: true})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		survivor.Disk.Files().SetHook(nil)
+		time.Sleep(2 * maxLoss)
+		require.Equal(t, []string{survivor.Name}, virtual.ListNames(c.FindReplicas("log")...))
 		requireQueries(t, c, "log", expected)
 	})
 }
