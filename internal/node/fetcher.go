@@ -51,9 +51,14 @@ func (n *Node) findPlacements(logs ...ids.LogID) map[ids.LogID]fetcher.Placement
 	return placements
 }
 
-// FetchHistory is fetcher.Fetcher.FillLog.
+// FetchHistory is fetcher.Fetcher.FillLog for a forced recovery, whose last source is the tail objects.
 func (n *Node) FetchHistory(ctx context.Context, log ids.LogID) error {
-	return n.fetcher.FillLog(ctx, log)
+	fill := func(ctx context.Context) error { return n.fetcher.FillLog(ctx, log) }
+	err := fill(ctx)
+	if err == nil || n.config.Objects == nil || !n.config.Objects.MayEvict(log) {
+		return err
+	}
+	return n.config.Objects.FillFromTails(ctx, log, fill)
 }
 
 // RefillPiece is that of fetcher.Fetcher.

@@ -30,6 +30,8 @@ type ObjectSource interface {
 	MayHavePrefix(log ids.LogID) bool
 	// FindUploadedPrefix finds the objects that have the retained records of log and reach end. The result has no history if a trim has passed end.
 	FindUploadedPrefix(ctx context.Context, log ids.LogID, end store.Position) (sequencer.UploadedPrefix, error)
+	// FillFromTails calls fill with a context in which the tail objects of log are a source too, for one history after another until it succeeds.
+	FillFromTails(ctx context.Context, log ids.LogID, fill func(context.Context) error) error
 	// VerifyPrefix reads the retained records of log before end, and fails unless their hash chain reaches that position.
 	VerifyPrefix(ctx context.Context, log ids.LogID, end store.Position) error
 	// ShouldHold reports whether a dropped store of log may have the only intact copy of uploaded records. It does not block.

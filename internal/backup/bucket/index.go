@@ -55,6 +55,14 @@ func joinRanges(ranges []Range) []Range {
 // Bucket returns the backup that i describes.
 func (i *Index) Bucket() *Bucket { return i.bucket }
 
+// ListTailHistories returns the histories of a selected log that have tail ranges, the highest generation first.
+func (i *Index) ListTailHistories(log ids.LogID) (histories []History) {
+	for _, r := range slices.Backward(i.tails[log]) {
+		histories = append(histories, r.History)
+	}
+	return slices.Compact(histories)
+}
+
 // ListTails returns the tail ranges of one history of a selected log in the order of their ends. The caller must not change them.
 func (i *Index) ListTails(log ids.LogID, history History) []Range {
 	ranges := i.tails[log]

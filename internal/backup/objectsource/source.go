@@ -53,9 +53,19 @@ func (s *Source) useLocations(locations []Location, use func(stream) error) erro
 	return errors.Join(errs...)
 }
 
+type locationKey struct{}
+
+// WithLocation returns a context in which a Source also uses location, after the others of its log.
+func WithLocation(ctx context.Context, location Location) context.Context {
+	return context.WithValue(ctx, locationKey{}, location)
+}
+
 // useLog is useLocations for those of log.
 func (s *Source) useLog(ctx context.Context, log ids.LogID, use func(stream) error) error {
 	locations, err := s.listLocations(ctx, log)
+	if added, hasLocation := ctx.Value(locationKey{}).(Location); hasLocation && added.Log == log {
+		locations = append(locations, added)
+	}
 	if err == nil {
 		err = s.useLocations(locations, use)
 	}
