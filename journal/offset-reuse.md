@@ -102,6 +102,19 @@ former-offsets, which a node of v0.3.0 makes unavoidable, and which the check of
 once another reader of the same client has seen the recovery. The check of continuations now leaves out exactly that case: a recovery below version 4 lies between the
 two records, and the skipped one has an offset that the consumer had already passed.
 
+## Moving uncommitted records above the gap
+
+That would close uncommitted-offsets, because no record would keep an ambiguous offset. It was tried in the sequencer only, by executing a survivor's three uncommitted entries after the new history's first:
+
+| Entry | In place | Moved |
+|---|---|---|
+| An append | Offset 1 | Offset 10^14 |
+| An append that expects offset 2 | Stored | Refused, although it may have been acknowledged |
+| A cursor at 2 | Set | Invalid |
+
+So a move must also translate the offsets in conditions, cursors and trims, and replace the survivor's only copy of those entries in one step that a crash cannot tear. A survivor that has
+restarted knows of no commit since its last checkpoint, so the usual recovery would move records that were acknowledged and read, and consumers would get them twice. The rest was not built.
+
 ## What remains
 
 - A survivor's uncommitted records may have been acknowledged at their offsets, so they must keep them, although the lost majority may have used the same ones.

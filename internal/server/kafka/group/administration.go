@@ -42,9 +42,12 @@ func (s *Service) ListGroups(
 		if localNode, _ := c.findLedLog(); localNode == nil && leaders[index] != s.config.Cluster.NodeID() {
 			continue
 		}
+		abandonedNames := s.confirmAbandonedGroups(ctx, c)
 		err := c.runLocked(func() error {
 			for _, name := range slices.Sorted(maps.Keys(c.groups)) {
-				if g := c.groups[name]; isSelected[g.Phase] && s.hasGroupRight(client, catalog.RightMonitor, g) {
+				g := c.groups[name]
+				isHidden := abandonedNames[name] && s.isAbandoned(g)
+				if !isHidden && isSelected[g.Phase] && s.hasGroupRight(client, catalog.RightMonitor, g) {
 					response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
 						Group: name, ProtocolType: g.ProtocolType, GroupState: string(g.Phase), GroupType: classicGroupType,
 					})
@@ -99,16 +102,27 @@ func (s *Service) DescribeGroups(
 		if ctx.Err() != nil {
 			break
 		}
-		description := kmsg.NewDescribeGroupsResponseGroup()
-		description.Group = name
-		err := s.accessGroup(client, catalog.RightMonitor, name, func(g *group, _ int) error {
+		var description kmsg.DescribeGroupsResponseGroup
+		isAbandoned := false
+		describeGroup := func(g *group, _ int) error {
+			if isAbandoned && s.isAbandoned(g) {
+				g = newGroup()
+			}
+			isAbandoned = s.isAbandoned(g)
+			description = kmsg.NewDescribeGroupsResponseGroup()
 			g.fillDescription(&description)
 			if g.isDead() && request.Version >= firstNotFoundVersion {
 				description.ErrorMessage = new("Group " + name + " not found.")
 				return kerr.GroupIDNotFound
 			}
 			return nil
-		})
+		}
+		description.Default()
+		err := s.accessGroup(client, catalog.RightMonitor, name, describeGroup)
+		if err == nil && isAbandoned && s.synchronizeCatalog(ctx) == nil {
+			err = s.accessGroup(client, catalog.RightMonitor, name, describeGroup)
+		}
+		description.Group = name
 		description.ErrorCode = GetErrorCode(err)
 		response.Groups = append(response.Groups, description)
 	}

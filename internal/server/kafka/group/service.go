@@ -156,16 +156,20 @@ func (s *Service) accessGroup(
 	if s.config.Cluster.Catalog().CheckCursorName("group", name) != nil {
 		return kerr.InvalidGroupID
 	}
-	isAbsent := func(topic string) bool { return len(s.config.ListPartitions(topic)) == 0 }
 	mayNeedNoRight := false
 	changeIfAllowed := func(g *group, freeBytes int) error {
 		if !s.hasGroupRight(client, right, g) {
-			mayNeedNoRight = slices.ContainsFunc(g.OffsetTopics, isAbsent)
+			mayNeedNoRight = slices.ContainsFunc(g.OffsetTopics, s.isTopicAbsent)
 			return kerr.GroupAuthorizationFailed
 		}
 		return change(g, freeBytes)
 	}
-	if err := s.updateGroup(name, changeIfAllowed); !mayNeedNoRight {
+	err := s.updateGroup(name, changeIfAllowed)
+	lacksRoom := errors.Is(err, kerr.GroupMaxSizeReached) || errors.Is(err, kerr.InvalidCommitOffsetSize)
+	if lacksRoom && s.removeAbandonedGroups(s.selectCoordinator(name)) {
+		err = s.updateGroup(name, changeIfAllowed)
+	}
+	if !mayNeedNoRight {
 		return err
 	}
 	// The offsets of a deleted topic were deleted with it, but an outdated catalog also lacks a new topic.
@@ -173,7 +177,7 @@ func (s *Service) accessGroup(
 		return err
 	}
 	return s.updateGroup(name, func(g *group, freeBytes int) error {
-		g.removeOffsetTopics(isAbsent)
+		g.removeOffsetTopics(s.isTopicAbsent)
 		return changeIfAllowed(g, freeBytes)
 	})
 }
