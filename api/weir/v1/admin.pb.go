@@ -301,6 +301,8 @@ type ReplicaStatus struct {
 	VoterCount uint32 `protobuf:"varint,18,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
 	// The end of the records that the replica knows to be in the object store.
 	UploadedOffset uint64 `protobuf:"varint,60,opt,name=uploaded_offset,json=uploadedOffset,proto3" json:"uploaded_offset,omitempty"`
+	// The index of the checkpoint that was uploaded with those records, which has the cursors, or 0.
+	UploadedIndex uint64 `protobuf:"varint,61,opt,name=uploaded_index,json=uploadedIndex,proto3" json:"uploaded_index,omitempty"`
 	// Set while the replica recovers by snapshot.
 	Recovery *Recovery `protobuf:"bytes,19,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The positions in the log's byte stream of the commit point and of the applied point.
@@ -499,6 +501,13 @@ func (x *ReplicaStatus) GetVoterCount() uint32 {
 func (x *ReplicaStatus) GetUploadedOffset() uint64 {
 	if x != nil {
 		return x.UploadedOffset
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetUploadedIndex() uint64 {
+	if x != nil {
+		return x.UploadedIndex
 	}
 	return 0
 }
@@ -5197,7 +5206,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\"\n" +
 	"\n" +
 	"size_bytes\x18F \x01(\x04H\x00R\tsizeBytes\x88\x01\x01B\r\n" +
-	"\v_size_bytes\"\xa3\n" +
+	"\v_size_bytes\"\xca\n" +
 	"\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
@@ -5223,7 +5232,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06leader\x18\x11 \x01(\tR\x06leader\x12\x1f\n" +
 	"\vvoter_count\x18\x12 \x01(\rR\n" +
 	"voterCount\x12'\n" +
-	"\x0fuploaded_offset\x18< \x01(\x04R\x0euploadedOffset\x12-\n" +
+	"\x0fuploaded_offset\x18< \x01(\x04R\x0euploadedOffset\x12%\n" +
+	"\x0euploaded_index\x18= \x01(\x04R\ruploadedIndex\x12-\n" +
 	"\brecovery\x18\x13 \x01(\v2\x11.weir.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fcommitted_bytes\x18\x14 \x01(\x04R\x0ecommittedBytes\x12#\n" +
 	"\rapplied_bytes\x18\x15 \x01(\x04R\fappliedBytes\x12\x1d\n" +

@@ -239,6 +239,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.UploadedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.UploadedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedOffset))
 		i--
@@ -4873,6 +4880,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.UploadedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadedOffset))
 	}
+	if m.UploadedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UploadedIndex))
+	}
 	if m.RetainedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
 	}
@@ -7911,6 +7921,25 @@ func (m *ReplicaStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedIndex", wireType)
+			}
+			m.UploadedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20142,6 +20171,25 @@ func (m *ReplicaStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedIndex", wireType)
+			}
+			m.UploadedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -65,7 +65,8 @@ type Status struct {
 	// Settings are those that the log has committed, or the zero value until its present history has begun.
 	Settings sequencer.Settings
 	// UploadedOffset is the end of the records that a restore would return, as far as the log knows.
-	UploadedOffset uint64
+	// UploadedIndex is that of their checkpoint, or 0.
+	UploadedOffset, UploadedIndex uint64
 	// FormerUploads is sequencer.State.FormerUploads.
 	FormerUploads sequencer.UploadedHistory
 	// KeyUpload is the zero value unless a key object is due.
@@ -184,7 +185,8 @@ func (r *Replica) Status() Status {
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()
-		status.UploadedOffset = r.state.Uploads().GetRestorableEnd().Offset
+		uploaded := r.state.Uploads().GetRestorableEnd()
+		status.UploadedOffset, status.UploadedIndex = uploaded.Offset, uploaded.Index
 		status.KeyUpload = r.state.PlanKeyUpload()
 	}
 	if r.apply.isApplying {

@@ -72,7 +72,7 @@ func TestReplicaTakesAFewBytesOfATable(t *testing.T) {
 			Node: "n1", Role: "follower", State: "replicating", Leader: "n2", ReplicaId: 5, LogId: 1<<52 + 20*index,
 			Term: index, LastTerm: index, LastIndex: index, CommitIndex: index, AppliedIndex: index, FirstOffset: index,
 			NextOffset: index, AppliedOffset: index, StoredBytes: index, CommittedBytes: index << 20, AppliedBytes: index << 20,
-			UploadedOffset: index, StreamEndByte: index, BacklogBytes: index, BacklogEntries: index,
+			UploadedOffset: index, UploadedIndex: index, StreamEndByte: index, BacklogBytes: index, BacklogEntries: index,
 		}))
 	}
 	require.False(t, builder.tryAdd(&weirv1.ReplicaStatus{State: "replicating", Leader: "n2", LogId: 1 << 53, CommittedBytes: 1}))

@@ -135,7 +135,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		LogId: uint64(hosted.Log), ReplicaId: uint64(hosted.ID), Term: hosted.Term,
 		LastIndex: hosted.LastIndex, LastTerm: hosted.LastTerm, CommitIndex: hosted.CommitIndex, AppliedIndex: hosted.AppliedIndex,
 		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
-		UploadedOffset: hosted.UploadedOffset,
+		UploadedOffset: hosted.UploadedOffset, UploadedIndex: hosted.UploadedIndex,
 		StoredBytes:    hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,

@@ -50,7 +50,7 @@ func (b *replicaTableBuilder) tryAdd(status *weirv1.ReplicaStatus) bool {
 // clearPositions clears the fields that differ between healthy logs. Any other field is part of the shared status.
 func clearPositions(status *weirv1.ReplicaStatus) {
 	status.LogId, status.Term, status.LastTerm = 0, 0, 0
-	status.LastIndex, status.CommitIndex, status.AppliedIndex = 0, 0, 0
+	status.LastIndex, status.CommitIndex, status.AppliedIndex, status.UploadedIndex = 0, 0, 0, 0
 	status.FirstOffset, status.NextOffset, status.AppliedOffset, status.UploadedOffset = 0, 0, 0, 0
 	status.StoredBytes, status.CommittedBytes, status.AppliedBytes, status.StreamEndByte = 0, 0, 0, 0
 	status.BacklogBytes, status.BacklogEntries, status.RetainedBytes, status.EvictedOffsetCount = 0, 0, 0, 0

@@ -111,3 +111,23 @@ func TestLostCatalogObjectFailsTheVerificationUntilItIsUploadedAgain(t *testing.
 		verifyBackup(t, c)
 	})
 }
+
+func TestVerificationFindsALostCursorAndHasItUploadedAgain(t *testing.T) {
+	for name, replacement := range map[string][]byte{"lost": nil, "damaged": []byte("damaged")} {
+		t.Run(name, func(t *testing.T) {
+			runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+				c.CreateLogs(1, "log")
+				appendValues(t, c, "log", 0, 10, 100)
+				verifyBackup(t, c)
+				require.NoError(t, c.Client.SetCursor(t.Context(), "log", "consumer", 7))
+				time.Sleep(maxLoss)
+				c.ObjectStore.SetObject(listObjectNames(c, "/tails/")[1], replacement)
+				requireVerificationFailure(t, c, "lacks the checkpoint")
+				time.Sleep(maxLoss)
+				verifyBackup(t, c)
+				restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+				requireCursor(t, c, "copy", 7)
+			})
+		})
+	}
+}
