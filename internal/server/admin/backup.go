@@ -32,7 +32,7 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	expectedOffsets, pendingLogs := s.waitForUploads(ctx, state)
+	expectedEnds := s.waitForUploads(ctx, state)
 	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
 	s.waitForCopies(ctx, state)
 	storeErr := s.Backup.VerifyStore(ctx, state, uploadTimeout)
@@ -50,40 +50,64 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 	if err := errors.Join(storeErr, plan.MarkerErr); err != nil {
 		addFailure(&weirv1.BackupLog{Error: err.Error()})
 	}
-	for _, description := range plan.DamagedTails {
-		addFailure(&weirv1.BackupLog{Error: description})
-	}
 	plans := map[ids.LogID]*restore.LogPlan{}
 	for index := range plan.Logs {
 		plans[plan.Logs[index].Log.ID] = &plan.Logs[index]
 	}
+	var failedLogs []ids.LogID
 	for _, log := range state.Logs() {
 		if s.cluster.Catalog().IsLogDeleted(log.ID) {
 			continue
 		}
 		response.CheckedCount++
-		expectedOffset, isKnown := expectedOffsets[log.ID]
-		switch logPlan := plans[log.ID]; {
-		case logPlan == nil:
+		if logPlan := plans[log.ID]; logPlan == nil {
 			addFailure(&weirv1.BackupLog{Name: log.Name, Error: "the catalog in the backup lacks the log"})
-		case logPlan.Err != nil:
-			addFailure(convertLogPlan(log.Name, logPlan, logPlan.Err))
-		case len(logPlan.Warnings) > 0:
-			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("its restore %w", logPlan.Warnings[0])))
-		case logPlan.DependsOnOrigin():
-			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("its history is still being copied from the backup of cluster %s", log.Origin.ClusterID)))
-		case !isKnown:
-			addFailure(convertLogPlan(log.Name, logPlan, errors.New("the log has no leader that knows its end")))
-		case logPlan.NextOffset < expectedOffset:
-			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("the backup ends at offset %d, the log at %d", logPlan.NextOffset, expectedOffset)))
-		case pendingLogs[log.ID] && len(log.Recoveries) > 0:
-			// The offsets in the backup may be those of a history that a forced recovery has replaced.
-			addFailure(convertLogPlan(log.Name, logPlan, fmt.Errorf("the upload after the last forced recovery has not reached offset %d", expectedOffset)))
-		default:
+		} else if err := checkLogPlan(log, logPlan, expectedEnds[log.ID]); err != nil {
+			addFailure(convertLogPlan(log.Name, logPlan, err))
+			failedLogs = append(failedLogs, log.ID)
+		} else {
 			response.CheckedBytes += logPlan.SizeBytes
 		}
 	}
+	// A damaged tail object stays in the store after its logs have replaced it, so it only explains their failures.
+	if len(failedLogs) > 0 {
+		for _, description := range plan.DamagedTails {
+			addFailure(&weirv1.BackupLog{Error: description})
+		}
+		s.Backup.RequestRepair(ctx, failedLogs)
+	}
 	return response, nil
+}
+
+// expectedEnd is what the leader of a log has reported to a verification.
+type expectedEnd struct {
+	// offset is the log's end at the first report. isUploaded means that its upload has reached that.
+	offset     uint64
+	isUploaded bool
+	// checkpointIndex is that of the last upload.
+	checkpointIndex uint64
+}
+
+// checkLogPlan fails unless plan restores log up to expected, which is nil if the log has had no leader.
+func checkLogPlan(log *catalog.Log, plan *restore.LogPlan, expected *expectedEnd) error {
+	switch {
+	case plan.Err != nil:
+		return plan.Err
+	case len(plan.Warnings) > 0:
+		return fmt.Errorf("its restore %w", plan.Warnings[0])
+	case plan.DependsOnOrigin():
+		return fmt.Errorf("its history is still being copied from the backup of cluster %s", log.Origin.ClusterID)
+	case expected == nil:
+		return errors.New("the log has no leader that knows its end")
+	case plan.NextOffset < expected.offset:
+		return fmt.Errorf("the backup ends at offset %d, the log at %d", plan.NextOffset, expected.offset)
+	case !expected.isUploaded && len(log.Recoveries) > 0:
+		// The offsets in the backup may be those of a history that a forced recovery has replaced.
+		return fmt.Errorf("the upload after the last forced recovery has not reached offset %d", expected.offset)
+	case plan.CheckpointIndex < expected.checkpointIndex:
+		return fmt.Errorf("the backup lacks the checkpoint of index %d, which has the log's cursors", expected.checkpointIndex)
+	}
+	return nil
 }
 
 // waitForCopies waits up to uploadTimeout until no log reads from the source of its restore.
@@ -97,24 +121,24 @@ func (s *Service) waitForCopies(ctx context.Context, state *catalog.State) {
 }
 
 // waitForUploads returns the first end that the leader of each log reports, once that is uploaded or after uploadTimeout.
-// pendingLogs has the logs whose upload has not reached it.
-func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) (endOffsets map[ids.LogID]uint64, pendingLogs map[ids.LogID]bool) {
-	endOffsets, pendingLogs = map[ids.LogID]uint64{}, map[ids.LogID]bool{}
+func (s *Service) waitForUploads(ctx context.Context, state *catalog.State) map[ids.LogID]*expectedEnd {
+	ends := map[ids.LogID]*expectedEnd{}
 	pending := slices.Clone(state.Logs())
 	for deadline := time.Now().Add(uploadTimeout); ; {
 		surveyed := s.surveyLogs(ctx, state, pending)
 		pending = slices.DeleteFunc(pending, func(log *catalog.Log) bool {
 			view := surveyed.viewLog(log)
-			if _, isKnown := endOffsets[log.ID]; !isKnown && view.leader != nil {
-				endOffsets[log.ID] = view.newest.NextOffset
+			if isDeleted := s.cluster.Catalog().IsLogDeleted(log.ID); isDeleted || view.leader == nil {
+				return isDeleted
+			} else if ends[log.ID] == nil {
+				ends[log.ID] = &expectedEnd{offset: view.newest.NextOffset}
 			}
-			return s.cluster.Catalog().IsLogDeleted(log.ID) || (view.leader != nil && view.leader.UploadedOffset >= endOffsets[log.ID])
+			end := ends[log.ID]
+			end.isUploaded, end.checkpointIndex = view.leader.UploadedOffset >= end.offset, view.leader.UploadedIndex
+			return end.isUploaded
 		})
 		if len(pending) == 0 || time.Now().After(deadline) || !timer.Wait(ctx, backupPollInterval) {
-			for _, log := range pending {
-				pendingLogs[log.ID] = true
-			}
-			return endOffsets, pendingLogs
+			return ends
 		}
 	}
 }

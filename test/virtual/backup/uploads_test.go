@@ -157,6 +157,8 @@ func TestVerificationFindsEachDamagedOrMissingObject(t *testing.T) {
 			appendValues(t, c, "log", round*10, round*10+10, 2000)
 			verifyBackup(t, c)
 		}
+		// The first failure would have the records uploaded again.
+		c.ObjectStore.SetFault(rejectWrites)
 		for key, content := range selectObjects(c, "/tails/") {
 			damaged := slices.Clone(content)
 			damaged[100] ^= 1
