@@ -13,6 +13,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/storage/objectstore"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -55,8 +56,10 @@ func (l *logPlanner) selectStateAtTime(ctx context.Context) (*State, error) {
 		state, err = l.replayFrames(ctx, state)
 	}
 	// A later history has the records that its recovery has kept, also those that the earlier one had yet to upload.
-	for index--; index >= 0 && err == nil && !l.hasLaterFrame; index-- {
-		state, err = l.replayLaterHistory(ctx, state, l.histories[index].stream)
+	for _, h := range slices.Backward(l.uploaded) {
+		if err == nil && !l.hasLaterFrame && h.stream != stream {
+			state, err = l.replayLaterHistory(ctx, state, h)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -226,16 +229,28 @@ func (l *logPlanner) replayFrames(ctx context.Context, state *State) (*State, er
 	}
 }
 
-// replayLaterHistory returns state itself unless stream continues it with records up to the requested time.
-func (l *logPlanner) replayLaterHistory(ctx context.Context, state *State, stream *bucket.Stream) (*State, error) {
-	if isShared, err := hasPosition(ctx, stream, state.Extent.End); !isShared {
+// replayLaterHistory returns state itself unless h has begun after the requested time, and continues state with records up to it. The
+// generations do not show that order after a rollback.
+func (l *logPlanner) replayLaterHistory(ctx context.Context, state *State, h history) (*State, error) {
+	if slices.ContainsFunc(h.stream.Ranges, l.isCapturedEarlier) {
+		return state, nil
+	}
+	checkpoint, err := h.loadAnyCheckpoint(ctx, listCheckpoints(h.stream))
+	if checkpoint == nil || hasHadHistory(l.plan.Log, checkpoint.Sequencer.MinOffset()) {
+		return state, err
+	} else if isShared, err := hasPosition(ctx, h.stream, state.Extent.End); !isShared {
 		return state, err
 	}
-	continued, err := state.continueIn(stream)
+	continued, err := state.continueIn(h.stream)
 	if err != nil {
 		return nil, err
 	}
 	return l.replayFrames(ctx, continued)
+}
+
+// hasHadHistory reports whether the creation or a recovery of log has begun the history with minOffset.
+func hasHadHistory(log *catalog.Log, minOffset uint64) bool {
+	return minOffset == log.FirstOffset || slices.ContainsFunc(log.Recoveries, func(r catalog.Recovery) bool { return r.ResumeOffset == minOffset })
 }
 
 // warnOfTrim follows a replay that has skipped trimmed frames. The time of the trim is unknown, unless the records had expired.
