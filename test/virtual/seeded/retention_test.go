@@ -67,6 +67,7 @@ func (s *scenario) stepClock() {
 	if leader := s.FindNode(s.tryDescribeLog(s.drawLog()).GetLeader()); leader != nil {
 		node = leader
 	}
+	s.hasSteppedClock = true
 	offset := drawDuration(s.random, -24*time.Hour, 24*time.Hour)
 	ctx, cancel := context.WithTimeout(s.t.Context(), operationTimeout)
 	defer cancel()

@@ -50,6 +50,8 @@ type scenario struct {
 	hasDamagedDisk bool
 	// hasRestartedNode means that a process has started since the cluster was last healthy.
 	hasRestartedNode bool
+	// hasSteppedClock means that the timestamp of a record may precede the creation of its log.
+	hasSteppedClock bool
 }
 
 func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand, plan *upgradePlan) *scenario {

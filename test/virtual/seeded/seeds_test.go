@@ -149,6 +149,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 		stopClients()
 		s.checkFinalState()
 		s.checkBackup()
+		s.checkRestoresToTimes()
 	})
 }
 
