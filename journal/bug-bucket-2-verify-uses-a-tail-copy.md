@@ -6,6 +6,7 @@
 
 **Cause.** Its reader fell back on tail objects. The reader of evicted records does not, and the collector deletes them after 3 hours.
 
-**Fix.** As for [bucket-1](bug-bucket-1-verify-misses-a-damaged-index.md): up to the end of the segment objects, only those count.
+**Fix.** As for [bucket-1](bug-bucket-1-verify-misses-a-damaged-index.md): up to the end of the segment objects, only those count. The verification also compares each log's checkpoint with the last
+uploaded one, which finds a lost cursor, and has the leaders upload again what is missing.
 
-**Test.** `TestVerificationFailsForEachPartOfASegmentObjectThatAReaderNeeds`.
+**Test.** `TestVerificationFailsForEachPartOfASegmentObjectThatAReaderNeeds`, `TestVerificationFindsALostCursorAndHasItUploadedAgain`.
