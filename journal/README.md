@@ -364,6 +364,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operations-3: `weir restore --log` took another cluster's log for a deleted one](bug-operations-3-restore-selects-another-cluster.md)
 - [operations-6: one undeleted log kept a copied backup from restoring any log](bug-operations-6-origin-in-a-copied-backup.md)
 - [operations-8: `--to-time` restored a former, lower retention](bug-operations-8-to-time-takes-a-lower-retention.md)
+- [operations-9: `--to-time` took the predecessor of a cluster, and revived a revoked token](bug-operations-9-to-time-selects-the-predecessor.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)

@@ -8,4 +8,4 @@
 
 **Fix.** One that has deleted it counts too, so the command asks for `--cluster-id`.
 
-**Test.** `TestRestoreOfADeletedLogTakesNoOtherClustersLogOfThatName`.
+**Test.** `TestRestoreDoesNotChooseBetweenAClusterAndItsSuccessor`.

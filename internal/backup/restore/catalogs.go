@@ -53,13 +53,18 @@ func (p *Plan) selectLogs(ctx context.Context) (changeTime time.Time, err error)
 	return objects[0].Time, err
 }
 
-// hasDeletedRequestedLog reports whether the source has existed at the requested time, and has ever deleted a log of the requested name.
-func (p *Plan) hasDeletedRequestedLog(ctx context.Context) (bool, error) {
-	if p.request.Log == "" || p.catalogTime.IsZero() {
-		return false, nil
+// describeOtherCandidate says why the operator may mean the source although it has none of the requested logs, or returns "".
+func (p *Plan) describeOtherCandidate(ctx context.Context) (string, error) {
+	if p.request.Log == "" && p.Latest != nil && p.Latest.CountLogs() > 0 {
+		return "; it had no log at that time, and a restore of another cluster lacks its revocations of tokens", nil
+	} else if p.request.Log == "" || p.catalogTime.IsZero() {
+		return "", nil
 	}
 	deletions, err := p.Source.ListDeletions(ctx, p.request.Log)
-	return len(deletions) > 0 || p.Latest.FindLastDeletedLog(p.request.Log) != 0, err
+	if len(deletions) == 0 && p.Latest.FindLastDeletedLog(p.request.Log) == 0 {
+		return "", err
+	}
+	return "; it has deleted that log, which needs 'weir log undelete' or --to-time", nil
 }
 
 func (p *Plan) readCatalog(ctx context.Context, objects []bucket.Object, index int) (*catalog.State, error) {

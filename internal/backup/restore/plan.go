@@ -155,13 +155,16 @@ func selectSource(ctx context.Context, objects objectstore.Store, options envelo
 		if err != nil {
 			return nil, fmt.Errorf("read the backup of cluster %s, one of %v: %w", id, clusterIDs, err)
 		}
-		remark := "; it has deleted that log, which needs 'weir log undelete' or --to-time"
+		var remark string
 		if len(plan.Logs) > 0 || (request.ClusterID != "" && request.Log == "" && plan.Latest != nil) {
-			plans, remark = append(plans, plan), ""
-		} else if hasDeleted, err := plan.hasDeletedRequestedLog(ctx); err != nil {
-			return nil, err
-		} else if !hasDeleted {
-			continue
+			plans = append(plans, plan)
+		} else {
+			remark, err = plan.describeOtherCandidate(ctx)
+			if err != nil {
+				return nil, err
+			} else if remark == "" {
+				continue
+			}
 		}
 		descriptions = append(descriptions,
 			fmt.Sprintf("%s (%d logs, catalog of %s%s)", id, len(plan.Latest.Logs()), changeTime.UTC().Format(time.RFC3339), remark))

@@ -136,7 +136,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		LastIndex: hosted.LastIndex, LastTerm: hosted.LastTerm, CommitIndex: hosted.CommitIndex, AppliedIndex: hosted.AppliedIndex,
 		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
 		UploadedOffset: hosted.UploadedOffset, UploadedIndex: hosted.UploadedIndex,
-		StoredBytes:    hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
+		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 		StallCause: string(hosted.StallCause), HasDamage: hosted.HasDamage,

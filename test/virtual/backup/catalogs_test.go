@@ -128,17 +128,23 @@ func TestOriginOfADeletedLogStaysForThatLogsRestoreWindow(t *testing.T) {
 	})
 }
 
-func TestRestoreOfADeletedLogTakesNoOtherClustersLogOfThatName(t *testing.T) {
+func TestRestoreDoesNotChooseBetweenAClusterAndItsSuccessor(t *testing.T) {
 	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, first *virtual.Cluster) {
 		first.CreateLogs(1, "log")
 		appendValues(t, first, "log", 0, 10, 100)
 		verifyBackup(t, first)
 		first.Destroy()
+		toTime := time.Now().UnixNano()
+		time.Sleep(time.Second)
 		second := first.StartSuccessor()
 		restore(t, second, &weirv1.RestoreRequest{})
+		verifyBackup(t, second)
+		_, err := tryRestore(t, second.StartSuccessor(), &weirv1.RestoreRequest{ToTimeUnixNanos: toTime})
+		require.ErrorContains(t, err, "it had no log at that time")
+
 		require.NoError(t, tryDelete(t, second, &weirv1.DeleteLogRequest{Name: "log"}))
 		time.Sleep(maxLoss)
-		_, err := tryRestore(t, second, &weirv1.RestoreRequest{Log: "log"})
+		_, err = tryRestore(t, second, &weirv1.RestoreRequest{Log: "log"})
 		require.ErrorContains(t, err, "it has deleted that log")
 	})
 }
