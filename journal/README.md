@@ -355,6 +355,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [late-commit: a refused change of a topic takes effect](bug-late-commit-refused-topic-change.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledgercheck-1: the repeat of a lost record was acknowledged as a duplicate](bug-ledgercheck-1-keys-of-a-lost-prefix.md)
+- [ledgercheck-2: a recovery from a replica on loan dropped the uploaded history](bug-ledgercheck-2-recovery-from-a-loan.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
