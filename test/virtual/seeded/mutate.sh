@@ -94,6 +94,8 @@ check_mutation 'recent keys hold their records for the window' core/replica/repl
 check_mutation 'requested trim removes another record' node/shard/trim.go 'EncodeTrim(offset)' 'EncodeTrim(offset + 1)' trim-log
 check_mutation 'holder is deleted before its release' control/catalog/state.go \
 	'log.ReplicaOn(replica.Node()) != replica' '!slices.Contains(log.Voters, replica)' lend-replica
+check_mutation 'damaged replica is dropped while a voter lacks its records' control/controller/renewal.go \
+	' && l.isRedundant(replica)' '' damage-recent-record
 check_mutation 'upgrade entry precedes the cluster version' core/replica/settings.go \
 	'(r.host.ClusterVersion() >= ids.ClusterVersion4 && !r.settings.IsFromVersion3)' 'ids.ClusterVersion4 > 0' heal $first_upgrade_seed
 check_mutation 'conversion precedes the checkpoint' storage/engine/convert.go \

@@ -54,6 +54,7 @@ var actions = []action{
 	{"back-up-disks", 2, (*scenario).backUpDisks},
 	{"damage-disk", 2, (*scenario).damageAnyDisk},
 	{"damage-holder", 5, (*scenario).damageHolder},
+	{"damage-recent-record", 2, (*scenario).damageRecentRecord},
 	{"roll-back-disk", 1, (*scenario).rollBackDisk},
 	{"move-replica", 2, (*scenario).moveReplica},
 	{"change-replica-count", 1, (*scenario).changeReplicaCount},
