@@ -27,7 +27,8 @@ func (t *Tiering) FillFromTails(ctx context.Context, log ids.LogID, fill func(co
 		tails := index.ListTails(log, history)
 		end := tails[len(tails)-1].End
 		location := objectsource.Location{Bucket: target, Log: log, History: history, Tails: tails, EndByte: end.Byte, EndOffset: end.Offset}
-		if err = fill(objectsource.WithLocation(ctx, location)); err == nil {
+		err = fill(objectsource.WithLocation(ctx, location))
+		if err == nil {
 			break
 		}
 	}
