@@ -51,7 +51,7 @@ type Service struct {
 	ownTails       ownTailQueue
 	// segmentRequests wakes the goroutines that upload segment objects, and tailRequests the one for tail objects.
 	segmentRequests chan struct{}
-	tailRequests    chan struct{}
+	tailRequests    tailRequester
 	failures        failureTable
 	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
@@ -70,7 +70,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
 		memory:   newObjectMemory(budget.Backup.ComputeBytes(memoryLimit)),
-		failures: failureTable{logger: logger}, origins: newOriginTable(), tailRequests: make(chan struct{}, 1),
+		failures: failureTable{logger: logger}, origins: newOriginTable(), tailRequests: tailRequester{requests: make(chan struct{}, 1)},
 	}
 }
 
@@ -87,7 +87,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.watchOtherNodes(ctx) })
 	} else {
 		jobs.Go(func() { s.watchStore(ctx) })
-		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests, s.newTailUploader()) })
+		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests.requests, s.newTailUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })
@@ -117,7 +117,7 @@ func (s *Service) connectNode(ctx context.Context) {
 		if local := s.member.Node(); local != nil {
 			local.SetKeyBackup(s)
 			if s.stores.URL != "" {
-				local.KeepFrames(s.requestTails)
+				local.KeepFrames(&s.tailRequests)
 			}
 		}
 	}

@@ -53,14 +53,6 @@ func (s *Service) newTailUploader() func(context.Context, *bucket.Bucket) error 
 	return (&tailUploader{Service: s}).uploadTails
 }
 
-// requestTails starts the next round early. It does not block.
-func (s *Service) requestTails() {
-	select {
-	case s.tailRequests <- struct{}{}:
-	default:
-	}
-}
-
 func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) error {
 	local := u.member.Node()
 	if local == nil {
@@ -72,7 +64,7 @@ func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) e
 	}
 	local.StartUploadRound()
 	select {
-	case <-u.tailRequests:
+	case <-u.tailRequests.requests:
 	default:
 	}
 	led := u.listLedLogs(local)
@@ -177,7 +169,7 @@ func (r *tailRound) addUnkeptLogs(ctx context.Context) error {
 }
 
 func (r *tailRound) isNextRoundDue() bool {
-	return len(r.tailRequests) > 0 || !time.Now().Before(r.nextRoundTime)
+	return len(r.tailRequests.requests) > 0 || !time.Now().Before(r.nextRoundTime)
 }
 
 // addUnkeptFrames continues the contiguous ranges of log, up to its detachedTail or else to its end.

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -33,7 +34,7 @@ func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Posit
 }
 
 // KeepFrames is that of engine.Engine. ExportFrames returns the kept frames without a read.
-func (n *Node) KeepFrames(requestUpload func()) { n.engine.KeepFrames(requestUpload) }
+func (n *Node) KeepFrames(requester engine.UploadRequester) { n.engine.KeepFrames(requester) }
 
 // StartUploadRound is that of engine.Engine.
 func (n *Node) StartUploadRound() { n.engine.StartUploadRound() }

@@ -22,8 +22,8 @@ func (n *Node) resizeBudgets() {
 		SyncLatency: n.findSyncLatency(),
 	})
 	cacheLimitBytes := memory.ComputeCacheBytes(n.config.MemoryLimit, percent, n.pool.CountAccounts())
-	keptLimitBytes := memory.ComputeKeptFrameBytes(n.config.MemoryLimit, percent, n.pool.CountAccounts())
-	cacheLimitBytes -= min(n.engine.SetKeptFrameLimit(keptLimitBytes), keptLimitBytes)
+	leaderFrameBytes, followerFrameBytes := memory.ComputeKeptFrameBytes(n.config.MemoryLimit, percent, n.pool.CountAccounts())
+	cacheLimitBytes -= min(n.engine.SetKeptFrameLimits(leaderFrameBytes, followerFrameBytes), leaderFrameBytes+followerFrameBytes)
 	n.SetCacheLimit(cacheLimitBytes)
 	freeCacheBytes := entrycache.ComputeHighWatermark(cacheLimitBytes) - n.ComputeCacheBytes()
 	bufferLimitBytes := memory.ComputeWriteBufferBytes(n.config.MemoryLimit, percent, freeCacheBytes)

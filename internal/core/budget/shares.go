@@ -93,7 +93,7 @@ var definitions = [ShareCount]Definition{
 	Undurable:         {1, 16, Nested, "Payloads that wait for the WAL", "Replicas withhold credit"},
 	Uncommitted:       {1, 32, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
 	ExtraWriteBuffer:  {3, 32, Nested, "What the write buffer borrows while the cache has room", "Apply waits"},
-	KeptFrames:        {1, 32, Nested, "New records that wait for their upload, in what the replicas leave", "They are read back from the disk"},
+	KeptFrames:        {1, 16, Nested, "New records that wait for their upload, half of it on followers, in what the replicas leave", "They are read back from the disk"},
 	Replicas:          {3, 16, Nested, "Replicas, with the newest entries of their manifests; older ones stay on disk", "New logs are refused"},
 	WriteBuffer:       {1, 64, Shrinkable, "Write buffer of the segments", "Apply waits"},
 	Keys:              {3, 64, Retained, "Recent idempotency keys", "A new key gets `BUSY`"},

@@ -52,6 +52,20 @@ func TestIdleLogIsUpgradedOnlyByACatalogOfClusterVersion4(t *testing.T) {
 	require.True(t, leader.state.IsUpgraded())
 }
 
+// A backup has a log only from its upgrade entry on.
+func TestIdleLogWithOnlyACursorIsUpgraded(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog).replica
+	c.clusterVersion = ids.ClusterVersion3
+	c.setSettings(Settings{IsFromVersion3: true})
+	require.Equal(t, CodeOK, c.appendAndWait(sequencer.EncodeSetCursor("c", 0)).Code)
+	require.False(t, leader.state.IsUpgraded())
+	c.clusterVersion = ids.ClusterVersion4
+	c.setSettings(Settings{})
+	c.runFor(upgradeSpread + time.Second)
+	require.True(t, leader.state.IsUpgraded())
+}
+
 // A node of v0.3.0 can record a raise that only the upgrade entry confirms. A raise can also precede an idle log's entry.
 func TestUpgradeEntryAppliesAnEarlierRaiseToTheLiveKeys(t *testing.T) {
 	for name, test := range map[string]struct{ hasUnrecordedWindow, hasLaterKey bool }{

@@ -35,10 +35,12 @@ func ComputeCacheBytes(memoryBytes, percent, replicaCount int64) int64 {
 }
 
 // ComputeKeptFrameBytes returns what the frames that wait for their upload may take from the entry cache. That is a part of the
-// share of the replicas that replicaCount replicas leave.
-func ComputeKeptFrameBytes(memoryBytes, percent, replicaCount int64) int64 {
+// share of the replicas that replicaCount replicas leave. The leaders get their half of it first.
+func ComputeKeptFrameBytes(memoryBytes, percent, replicaCount int64) (leaderBytes, followerBytes int64) {
 	unusedBytes := ComputeCacheBytes(memoryBytes, percent, replicaCount) - ComputeCacheBytes(memoryBytes, percent, memoryBytes/budget.IdleReplicaBytes)
-	return min(ComputeBytes(budget.KeptFrames, memoryBytes, percent), unusedBytes)
+	halfBytes := ComputeBytes(budget.KeptFrames, memoryBytes, percent) / 2
+	leaderBytes = min(halfBytes, unusedBytes)
+	return leaderBytes, min(halfBytes, unusedBytes-leaderBytes)
 }
 
 // ComputeWriteBufferBytes lends the write buffer up to freeCacheBytes, which may be negative. A full entry cache means

@@ -49,8 +49,11 @@ func TestReplicasTakeTheirMemoryFromTheEntryCache(t *testing.T) {
 	require.EqualValues(t, memoryBytes*9/32, ComputeCacheBytes(memoryBytes, 100, 0))
 	require.EqualValues(t, (memoryBytes*9/32-5000*budget.IdleReplicaBytes)/2, ComputeCacheBytes(memoryBytes, 50, 5000))
 	require.EqualValues(t, memoryBytes*3/32, ComputeCacheBytes(memoryBytes, 100, 1_000_000))
-	require.EqualValues(t, memoryBytes/32, ComputeKeptFrameBytes(memoryBytes, 100, 5000))
-	require.Zero(t, ComputeKeptFrameBytes(memoryBytes, 100, 1_000_000))
+	for replicaCount, expectedBytes := range map[int64]int64{5000: memoryBytes / 32, 1_000_000: 0} {
+		leaderBytes, followerBytes := ComputeKeptFrameBytes(memoryBytes, 100, replicaCount)
+		require.Equal(t, expectedBytes, leaderBytes)
+		require.Equal(t, expectedBytes, followerBytes)
+	}
 }
 
 func TestSharesFallAtOnceAndRecoverSlowly(t *testing.T) {

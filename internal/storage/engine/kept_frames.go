@@ -1,6 +1,7 @@
 package engine
 
-// This file keeps a led log's new frames in memory until their upload. See journal/backup-lag.md.
+// This file keeps a log's new frames in memory until their upload. A follower does too, because it may be elected before that.
+// See journal/backup-lag.md.
 
 import (
 	"cmp"
@@ -15,37 +16,64 @@ import (
 // keptChunkOverheadBytes is an element of keptFrames.chunks, in a slice that is half full.
 const keptChunkOverheadBytes = 256
 
-// frameBudget bounds the keptFrames of all logs.
-type frameBudget struct {
-	limitBytes, usedBytes atomic.Int64
-	// requestUpload is nil before KeepFrames. addedBytes counts the chunks since the last StartUploadRound.
-	requestUpload atomic.Pointer[func()]
-	addedBytes    atomic.Int64
+// UploadRequester is told when the kept frames need an upload. Its methods must not block.
+type UploadRequester interface {
+	// RequestUpload means that half of the leaders' memory is new, which leaves the other half for what arrives meanwhile.
+	RequestUpload()
+	// ReportElection means that a new leader may have frames which have waited for its predecessor already.
+	ReportElection()
 }
 
-// reserveBytes requests an upload once half of the limit is new, which leaves the other half for what arrives meanwhile.
-func (b *frameBudget) reserveBytes(sizeBytes int64) (isReserved bool) {
-	requestUpload, limitBytes := b.requestUpload.Load(), b.limitBytes.Load()
-	if requestUpload == nil || b.usedBytes.Load()+sizeBytes > limitBytes {
+// frameShare bounds the kept frames of all leaders, or of all followers.
+type frameShare struct{ limitBytes, usedBytes atomic.Int64 }
+
+func (s *frameShare) reserveBytes(sizeBytes int64) (isReserved bool) {
+	if s.usedBytes.Load()+sizeBytes > s.limitBytes.Load() {
 		return false
 	}
-	b.usedBytes.Add(sizeBytes)
-	if b.addedBytes.Add(sizeBytes) > limitBytes/2 {
-		(*requestUpload)()
-	}
+	s.usedBytes.Add(sizeBytes)
 	return true
+}
+
+// frameBudget bounds the keptFrames of all logs.
+type frameBudget struct {
+	leaders, followers frameShare
+	// requester is nil before KeepFrames. addedBytes counts the leaders' chunks since the last StartUploadRound.
+	requester  atomic.Pointer[UploadRequester]
+	addedBytes atomic.Int64
+}
+
+// reserveBytes returns the share that has granted sizeBytes, or nil.
+func (b *frameBudget) reserveBytes(sizeBytes int64, isLeading bool) *frameShare {
+	requester, share := b.requester.Load(), &b.followers
+	if isLeading {
+		share = &b.leaders
+	}
+	if requester == nil || !share.reserveBytes(sizeBytes) {
+		return nil
+	}
+	if isLeading && b.addedBytes.Add(sizeBytes) > share.limitBytes.Load()/2 {
+		(*requester).RequestUpload()
+	}
+	return share
+}
+
+type keptChunk struct {
+	store.Chunk
+	share *frameShare
 }
 
 // keptFrames has the frames that the last slices of a log have written.
 type keptFrames struct {
 	// mutex is never held during I/O, and follows appliedLog.stateMutex.
 	mutex sync.Mutex
-	// budget is nil unless the replica leads.
-	budget *frameBudget
-	// isSuspended lasts from a full budget to ResumeKeptFrames, because the upload needs a read of the disk anyway.
+	// budget is nil until the log has a leader, and after it is closed.
+	budget    *frameBudget
+	isLeading bool
+	// isSuspended lasts on a leader from a full budget to ResumeKeptFrames, because the upload needs a read of the disk anyway.
 	isSuspended bool
 	// chunks are consecutive.
-	chunks []store.Chunk
+	chunks []keptChunk
 }
 
 func computeKeptBytes(chunk store.Chunk) int64 {
@@ -63,13 +91,14 @@ func (k *keptFrames) addChunk(chunk store.Chunk) {
 	if !k.endsAt(chunk.Start) {
 		k.freeChunks(len(k.chunks)) // The log has installed a snapshot.
 	}
-	if !k.budget.reserveBytes(computeKeptBytes(chunk)) {
+	share := k.budget.reserveBytes(computeKeptBytes(chunk), k.isLeading)
+	if share == nil {
 		k.freeChunks(len(k.chunks))
-		k.isSuspended = true
+		k.isSuspended = k.isLeading
 		return
 	}
 	chunk.Frames = slices.Clone(chunk.Frames)
-	k.chunks = append(k.chunks, chunk)
+	k.chunks = append(k.chunks, keptChunk{chunk, share})
 }
 
 func (k *keptFrames) endsAt(end store.Position) bool {
@@ -78,7 +107,7 @@ func (k *keptFrames) endsAt(end store.Position) bool {
 
 // findChunk returns the index of the first chunk that begins at streamByte or later, and whether it begins there.
 func (k *keptFrames) findChunk(streamByte uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(k.chunks, streamByte, func(c store.Chunk, b uint64) int { return cmp.Compare(c.Start.Byte, b) })
+	return slices.BinarySearchFunc(k.chunks, streamByte, func(c keptChunk, b uint64) int { return cmp.Compare(c.Start.Byte, b) })
 }
 
 // freeChunks frees the first count chunks.
@@ -86,44 +115,67 @@ func (k *keptFrames) freeChunks(count int) {
 	if count == 0 {
 		return
 	}
-	var freedBytes int64
 	for _, chunk := range k.chunks[:count] {
-		freedBytes += computeKeptBytes(chunk)
+		chunk.share.usedBytes.Add(-computeKeptBytes(chunk.Chunk))
 	}
-	k.budget.usedBytes.Add(-freedBytes)
-	k.chunks = append([]store.Chunk(nil), k.chunks[count:]...)
+	k.chunks = append([]keptChunk(nil), k.chunks[count:]...)
 }
 
-// setBudget frees all frames if budget is nil.
-func (k *keptFrames) setBudget(budget *frameBudget) {
+// freeBefore frees the chunks that begin before streamByte, and reports whether the next one begins there.
+func (k *keptFrames) freeBefore(streamByte uint64) (hasRest bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if budget == nil {
+	count, hasRest := k.findChunk(streamByte)
+	k.freeChunks(count)
+	return hasRest
+}
+
+// setRole frees all frames if budget is nil.
+func (k *keptFrames) setRole(budget *frameBudget, isLeading bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if budget == nil || (k.isLeading && !isLeading && !k.moveChunks(&budget.followers)) {
 		k.freeChunks(len(k.chunks))
 	}
-	k.budget, k.isSuspended = budget, false
+	k.budget, k.isLeading, k.isSuspended = budget, isLeading, false
 }
 
-// SetKeptFrameLimit bounds the memory of the kept frames, and returns how much is in use. The limit is 0 at first.
-func (e *Engine) SetKeptFrameLimit(limitBytes int64) (usedBytes int64) {
-	e.frameBudget.limitBytes.Store(limitBytes)
-	return e.frameBudget.usedBytes.Load()
+// moveChunks charges all chunks to share, unless that is full.
+func (k *keptFrames) moveChunks(share *frameShare) (isMoved bool) {
+	for index := range k.chunks {
+		chunk := &k.chunks[index]
+		if !share.reserveBytes(computeKeptBytes(chunk.Chunk)) {
+			return false
+		}
+		chunk.share.usedBytes.Add(-computeKeptBytes(chunk.Chunk))
+		chunk.share = share
+	}
+	return true
 }
 
-// KeepFrames makes the led logs keep their new frames. Apply calls requestUpload, which must not block, when they need an upload.
-func (e *Engine) KeepFrames(requestUpload func()) { e.frameBudget.requestUpload.Store(&requestUpload) }
+// SetKeptFrameLimits bounds the memory of the kept frames, and returns how much is in use. The limits are 0 at first.
+func (e *Engine) SetKeptFrameLimits(leaderBytes, followerBytes int64) (usedBytes int64) {
+	b := &e.frameBudget
+	b.leaders.limitBytes.Store(leaderBytes)
+	b.followers.limitBytes.Store(followerBytes)
+	return b.leaders.usedBytes.Load() + b.followers.usedBytes.Load()
+}
+
+// KeepFrames makes the logs keep their new frames.
+func (e *Engine) KeepFrames(requester UploadRequester) { e.frameBudget.requester.Store(&requester) }
 
 // StartUploadRound reports that an upload of all kept frames begins.
 func (e *Engine) StartUploadRound() { e.frameBudget.addedBytes.Store(0) }
 
-// SetLeading makes log id keep the frames that it applies from now on, or frees them. It does not block.
+// SetLeading makes log id keep the frames that it applies from now on, in the memory of its role. It does not block.
 func (e *Engine) SetLeading(id ids.LogID, isLeading bool) {
-	var budget *frameBudget
-	if isLeading && id != ids.CatalogLog {
-		budget = &e.frameBudget
+	kept := e.findKeptFrames(id)
+	if kept == nil || id == ids.CatalogLog {
+		return
 	}
-	if kept := e.findKeptFrames(id); kept != nil {
-		kept.setBudget(budget)
+	kept.setRole(&e.frameBudget, isLeading)
+	if requester := e.frameBudget.requester.Load(); requester != nil && isLeading {
+		(*requester).ReportElection()
 	}
 }
 
@@ -136,14 +188,7 @@ func (e *Engine) findKeptFrames(id ids.LogID) (kept *keptFrames) {
 // FreeKeptFrames frees those of log id before fromByte, and reports whether it has those from there on.
 func (e *Engine) FreeKeptFrames(id ids.LogID, fromByte uint64) (hasRest bool) {
 	kept := e.findKeptFrames(id)
-	if kept == nil {
-		return false
-	}
-	kept.mutex.Lock()
-	defer kept.mutex.Unlock()
-	count, hasRest := kept.findChunk(fromByte)
-	kept.freeChunks(count)
-	return hasRest
+	return kept != nil && kept.freeBefore(fromByte)
 }
 
 // FindKeptStart returns the position of the first kept frame of log id.

@@ -142,7 +142,7 @@ func (l *appliedLog) closeStores() {
 	}
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
-	l.kept.setBudget(nil)
+	l.kept.setRole(nil, false)
 }
 
 // Open registers the given replica of log id at checkpoint, which has index 0 and no state for a new replica.

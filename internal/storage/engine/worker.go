@@ -100,6 +100,7 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		a.appliedBytes.Add(uint64(len(frames)))
 		log.kept.addChunk(store.Chunk{Start: before.End, Frames: frames, End: state.Extent.End})
 	}
+	log.kept.freeBefore(state.Sequencer.Uploads().GetEnd().Byte)
 	if state.Sequencer.FirstOffset() != firstOffset {
 		state.AdvanceStart(apply.PlanTrim(log.primary, state.Sequencer.FirstOffset(), state.Extent.End))
 	}

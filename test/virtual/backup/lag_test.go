@@ -10,7 +10,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -77,7 +76,7 @@ func TestCatchUpOnABusyDiskDelaysNoOtherUpload(t *testing.T) {
 	})
 }
 
-// A new leader has kept no frames.
+// The new leaders need the frames that they have kept as followers.
 func TestUploadsKeepUpOnABusyDiskAfterAFailover(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		verifyBackup(t, c)
@@ -89,6 +88,6 @@ func TestUploadsKeepUpOnABusyDiskAfterAFailover(t *testing.T) {
 		c.Nodes[2].Kill()
 		lagSeconds := sampleUploadLag(t, c, 20*time.Second)
 		waitForResult()
-		knownbug.ExpectFailure(t, "backup-lag", func(check require.TestingT) { require.Less(check, lagSeconds, maxLoss.Seconds()) })
+		require.Less(t, lagSeconds, maxLoss.Seconds())
 	})
 }

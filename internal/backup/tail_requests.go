@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// electionDelay lets the elections of one fault share a tail object.
+const electionDelay = time.Second
+
+// tailRequester starts the next round of tail objects early. It is an engine.UploadRequester.
+type tailRequester struct {
+	requests    chan struct{}
+	isScheduled atomic.Bool
+}
+
+// RequestUpload does not block.
+func (r *tailRequester) RequestUpload() {
+	select {
+	case r.requests <- struct{}{}:
+	default:
+	}
+}
+
+// ReportElection keeps a record from waiting for the rounds of two leaders in turn.
+func (r *tailRequester) ReportElection() {
+	if r.isScheduled.CompareAndSwap(false, true) {
+		time.AfterFunc(electionDelay, func() {
+			r.isScheduled.Store(false)
+			r.RequestUpload()
+		})
+	}
+}
