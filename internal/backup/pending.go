@@ -19,12 +19,18 @@ func (s *Service) findPendingAge(local *node.Node, log ids.LogID, state ledLog) 
 	if offset := max(state.uploadedOffset, mark.Offset); offset < state.nextOffset {
 		return max(time.Since(s.pendingTimes.findTime(local, log, offset, state.nextOffset)), keyAge), true
 	}
-	// Each upload applies an entry too, so only a log that has waited for a whole round is worth a capture.
+	// Each upload applies an entry too, so only a log that has been unsettled for a round is worth a capture.
+	var isChanged bool
 	if stateAge > tailInterval {
-		if c, _ := captureLog(local, log); c != nil && !progress.isCovered(c, mark) && !progress.isCovered(c, c.committed.GetRestorableEnd()) {
-			return max(stateAge, keyAge), true
+		c, _ := captureLog(local, log)
+		isChanged = c != nil && !progress.isCovered(c, mark) && !progress.isCovered(c, c.committed.GetRestorableEnd())
+		if !isChanged {
+			s.pendingTimes.states.Delete(log)
 		}
-		s.pendingTimes.states.Delete(log)
+	}
+	// The change may be younger than stateAge, so it counts only once it has missed a round.
+	if measurePendingChange(&s.pendingTimes.changes, log, isChanged, mark.Index) > tailInterval+statusInterval {
+		return max(stateAge, keyAge), true
 	}
 	return keyAge, state.lacksKeyObjects()
 }
@@ -51,8 +57,8 @@ func measurePendingChange(table *sync.Map, log ids.LogID, isPending bool, upload
 // pendingTimeCache has the timestamp of the first record of each log that is not uploaded.
 type pendingTimeCache struct {
 	records sync.Map
-	// keys and states have a pendingChange for each log that may lack those.
-	keys, states sync.Map
+	// These have a pendingChange for each log that lacks key objects, that has entries after its upload, and whose state those have changed.
+	keys, states, changes sync.Map
 }
 
 type pendingRecord struct {
@@ -89,7 +95,7 @@ func (c *pendingTimeCache) findTime(local *node.Node, log ids.LogID, offset, nex
 }
 
 func (c *pendingTimeCache) keepOnly(led map[ids.LogID]ledLog) {
-	for _, table := range []*sync.Map{&c.records, &c.keys, &c.states} {
+	for _, table := range []*sync.Map{&c.records, &c.keys, &c.states, &c.changes} {
 		for log := range table.Range {
 			if led[log.(ids.LogID)] == (ledLog{}) {
 				table.Delete(log)

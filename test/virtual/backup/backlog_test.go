@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -92,5 +93,63 @@ func TestUploadedOffsetCountsOnlyWhatARestoreReturns(t *testing.T) {
 		require.InDelta(t, time.Since(startTime).Seconds(), getStatus(t, c).OldestPendingSeconds, 1)
 		c.ObjectStore.SetFault(storetest.Forward)
 		verifyBackup(t, c)
+	})
+}
+
+// requireNewRecordsAfterLoss destroys c while its segment objects are slow, and returns the restored values of log.
+func requireNewRecordsAfterLoss(t *testing.T, c *virtual.Cluster, log string) map[uint64]string {
+	stop := startWriters(t, c, log)
+	time.Sleep(2 * maxLoss)
+	acknowledgements, _ := stop()
+	c.Destroy()
+	lossTime := time.Now()
+	c.ObjectStore.SetFault(storetest.Forward)
+	successor := c.StartSuccessor()
+	restore(t, successor, &weirv1.RestoreRequest{})
+	values := readValues(t, successor, log)
+	require.Greater(t, lossTime.Sub(acknowledgements[0].time), maxLoss)
+	for _, a := range acknowledgements {
+		if lossTime.Sub(a.time) > maxLoss {
+			require.Equal(t, a.value, values[a.offset], "offset=%d", a.offset)
+		}
+	}
+	return values
+}
+
+func TestNewRecordsDoNotWaitForTheFirstUploadOfTheHistory(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 1}, "", func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendLargeValues(t, c, "log", backlogRecordCount, 0)
+		delayPuts(c, "/segments/", 2*time.Second)
+		restartWithStore(c.Nodes[0], virtual.ObjectStoreURL)
+		require.Zero(t, describeLog(t, c, "log").UploadedOffset)
+		requireNewRecordsAfterLoss(t, c, "log")
+	})
+}
+
+func TestRecoveredLogIsRestoredWholeWhileItsHistoryIsCopied(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 5}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendLargeValues(t, c, "log", backlogRecordCount, 20*time.Millisecond)
+		time.Sleep(2 * maxLoss)
+		appendLargeValues(t, c, "log", 3, 0)
+		c.VerifyReplicas()
+		history := readValues(t, c, "log")
+		delayPuts(c, "/segments/", 2*time.Second)
+		replicas := c.FindReplicas("log")
+		replicas[0].LosePower()
+		replicas[1].LosePower()
+		c.WaitUntil("the log is recovered", func(ctx context.Context) (err error) {
+			for _, isConfirmed := range []bool{false, true} {
+				_, err = c.Admin().RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: "log", Confirm: isConfirmed})
+			}
+			return err
+		})
+		replicas[0].Start()
+		replicas[1].Start()
+		values := requireNewRecordsAfterLoss(t, c, "log")
+		for offset, value := range history {
+			require.True(t, value == values[offset], "offset=%d", offset)
+		}
 	})
 }
