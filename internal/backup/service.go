@@ -87,7 +87,9 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.watchOtherNodes(ctx) })
 	} else {
 		jobs.Go(func() { s.watchStore(ctx) })
-		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests.requests, s.newTailUploader()) })
+		jobs.Go(func() {
+			s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests.requests, s.newTailUploader())
+		})
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })

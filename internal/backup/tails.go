@@ -119,7 +119,6 @@ func (r *tailRound) addKeptFrames(ctx context.Context, log ids.LogID) error {
 	case isKept || mark.Byte == c.mark.Byte:
 		return r.addRanges(ctx, tailRange{capture: c, mark: mark}, nil)
 	}
-	r.local.ResumeKeptFrames(log)
 	// Segment objects close a long gap, unless they have yet to copy the history before it.
 	if !progress.hasBacklog() || progress.isCopying() {
 		r.unkeptLogs = append(r.unkeptLogs, log)

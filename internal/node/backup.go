@@ -39,9 +39,6 @@ func (n *Node) KeepFrames(requester engine.UploadRequester) { n.engine.KeepFrame
 // StartUploadRound is that of engine.Engine.
 func (n *Node) StartUploadRound() { n.engine.StartUploadRound() }
 
-// ResumeKeptFrames is that of engine.Engine.
-func (n *Node) ResumeKeptFrames(log ids.LogID) { n.engine.ResumeKeptFrames(log) }
-
 // FindKeptStart is that of engine.Engine.
 func (n *Node) FindKeptStart(log ids.LogID) (start store.Position, found bool) {
 	return n.engine.FindKeptStart(log)

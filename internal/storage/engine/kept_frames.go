@@ -70,8 +70,6 @@ type keptFrames struct {
 	// budget is nil until the log has a leader, and after it is closed.
 	budget    *frameBudget
 	isLeading bool
-	// isSuspended lasts on a leader from a full budget to ResumeKeptFrames, because the upload needs a read of the disk anyway.
-	isSuspended bool
 	// chunks are consecutive.
 	chunks []keptChunk
 }
@@ -85,7 +83,7 @@ func computeKeptBytes(chunk store.Chunk) int64 {
 func (k *keptFrames) addChunk(chunk store.Chunk) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.budget == nil || k.isSuspended {
+	if k.budget == nil {
 		return
 	}
 	if !k.endsAt(chunk.Start) {
@@ -94,7 +92,6 @@ func (k *keptFrames) addChunk(chunk store.Chunk) {
 	share := k.budget.reserveBytes(computeKeptBytes(chunk), k.isLeading)
 	if share == nil {
 		k.freeChunks(len(k.chunks))
-		k.isSuspended = k.isLeading
 		return
 	}
 	chunk.Frames = slices.Clone(chunk.Frames)
@@ -137,7 +134,7 @@ func (k *keptFrames) setRole(budget *frameBudget, isLeading bool) {
 	if budget == nil || (k.isLeading && !isLeading && !k.moveChunks(&budget.followers)) {
 		k.freeChunks(len(k.chunks))
 	}
-	k.budget, k.isLeading, k.isSuspended = budget, isLeading, false
+	k.budget, k.isLeading = budget, isLeading
 }
 
 // moveChunks charges all chunks to share, unless that is full.
@@ -203,15 +200,6 @@ func (e *Engine) FindKeptStart(id ids.LogID) (start store.Position, found bool) 
 		return start, false
 	}
 	return kept.chunks[0].Start, true
-}
-
-// ResumeKeptFrames makes log id keep its next frames again, if it has found the budget full.
-func (e *Engine) ResumeKeptFrames(id ids.LogID) {
-	if kept := e.findKeptFrames(id); kept != nil {
-		kept.mutex.Lock()
-		defer kept.mutex.Unlock()
-		kept.isSuspended = false
-	}
 }
 
 // exportKeptFrames is Export. It returns no frames unless a kept chunk begins at from.
