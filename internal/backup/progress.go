@@ -83,6 +83,12 @@ func (p *logProgress) hasBacklog() bool {
 	return endByte > p.getContiguousEnd().Byte+segmentBytes
 }
 
+// awaitsSegments reports whether segment objects alone take the backlog, which uploads it only once. Tail objects do if those have
+// much to upload before it.
+func (p *logProgress) awaitsSegments() bool {
+	return p.hasBacklog() && !p.isCopying() && p.getContiguousEnd().Byte <= p.uploads.Segment.Byte+segmentBytes
+}
+
 // isCovered reports whether the objects up to mark restore the state of c, even if every later upload has taken effect.
 func (p *logProgress) isCovered(c *capture, mark sequencer.UploadMark) bool {
 	return c.isCoveredBy(mark) && (mark.Index >= p.sentIndex || !c.mark.IsAfter(mark))

@@ -119,6 +119,12 @@ type segmentUpload struct {
 
 // startObject begins the upload of the next object of c.
 func (u *segmentUpload) startObject(ctx context.Context, c *capture) (readErr, storeErr error) {
+	// Tail objects that are behind get the memory of the concurrent ones.
+	if u.isCatchingUp.Load() {
+		if err := u.pipeline.waitForPuts(); err != nil {
+			return nil, err
+		}
+	}
 	sizeBytes := min(c.mark.Byte-u.mark.Byte+uint64(len(c.encoded))+1, uint64(u.copier.objectBytes))
 	if err := u.pipeline.reserveMemory(ctx, int64(sizeBytes)); err != nil {
 		return nil, err

@@ -46,6 +46,8 @@ type Service struct {
 	progress progressTable
 	tiering  *Tiering
 	memory   objectMemory
+	// isCatchingUp means that the last round of tail objects has had frames to read from the disk.
+	isCatchingUp atomic.Bool
 	// repairRequests is the set of the logs whose objects the audit must all read next.
 	repairRequests sync.Map
 	ownTails       ownTailQueue

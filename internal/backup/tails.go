@@ -72,6 +72,7 @@ func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) e
 	err := round.addKeptLogs(ctx, led)
 	// The round has added the logs that are new to the table.
 	u.progress.setRetentions(led)
+	u.isCatchingUp.Store(len(round.unkeptLogs) > 0)
 	err = round.finishObjects(ctx, err)
 	u.requestSegments()
 	if err == nil && len(round.unkeptLogs) > 0 {
@@ -119,8 +120,7 @@ func (r *tailRound) addKeptFrames(ctx context.Context, log ids.LogID) error {
 	case isKept || mark.Byte == c.mark.Byte:
 		return r.addRanges(ctx, tailRange{capture: c, mark: mark}, nil)
 	}
-	// Segment objects close a long gap, unless they have yet to copy the history before it.
-	if !progress.hasBacklog() || progress.isCopying() {
+	if !progress.awaitsSegments() {
 		r.unkeptLogs = append(r.unkeptLogs, log)
 	}
 	if progress.hasBacklog() || progress.detached != nil || r.overdueLogs[log] {

@@ -18,7 +18,7 @@ const keptChunkOverheadBytes = 256
 
 // UploadRequester is told when the kept frames need an upload. Its methods must not block.
 type UploadRequester interface {
-	// RequestUpload means that half of the leaders' memory is new, which leaves the other half for what arrives meanwhile.
+	// RequestUpload means that a quarter of the leaders' memory is new, which leaves the rest for what arrives meanwhile.
 	RequestUpload()
 	// ReportElection means that a new leader may have frames which have waited for its predecessor already.
 	ReportElection()
@@ -52,7 +52,7 @@ func (b *frameBudget) reserveBytes(sizeBytes int64, isLeading bool) *frameShare 
 	if requester == nil || !share.reserveBytes(sizeBytes) {
 		return nil
 	}
-	if isLeading && b.addedBytes.Add(sizeBytes) > share.limitBytes.Load()/2 {
+	if isLeading && b.addedBytes.Add(sizeBytes) > share.limitBytes.Load()/4 {
 		(*requester).RequestUpload()
 	}
 	return share

@@ -70,6 +70,22 @@ func TestBusyLogIsUploadedConcurrently(t *testing.T) {
 	})
 }
 
+// The outage leaves a backlog while the segment objects are far behind.
+func TestBusyLogCatchesUpWithoutItsSegmentObjects(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 1}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		verifyBackup(t, c)
+		injectFault(c, "/segments/", rejectWrites)
+		appendLargeValues(t, c, "log", backlogRecordCount, 20*time.Millisecond)
+		time.Sleep(maxLoss)
+		c.ObjectStore.SetFault(rejectWrites)
+		appendLargeValues(t, c, "log", backlogRecordCount, 0)
+		injectFault(c, "/segments/", rejectWrites)
+		time.Sleep(2 * maxLoss)
+		require.EqualValues(t, 2*backlogRecordCount, planRestoredEnd(t, c, "log"))
+	})
+}
+
 func TestUploadedOffsetCountsOnlyWhatARestoreReturns(t *testing.T) {
 	runWithBacklog(t, virtual.Options{NodeCount: 1}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, "log")
