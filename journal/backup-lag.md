@@ -47,9 +47,14 @@ overload reached 8.3 s, and 7.9 s after the changes below. So the fault is that 
 | Before | 29, 29, 30 s | 29, 29, 30 s | 0.4%, 0.02%, 16% |
 | After | 21, 21, 17 s, most of it the store's start | 6.5, 3.7, 6.7 s | None, 0.01%, 2.2% |
 
+## Later changes
+
+A new leader had kept nothing, and reached 15 to 18 s on disks with 50 operations a second. Keeping the frames on followers was first rejected for its copies and memory, and is now [the fix](bug-limits-2-two-rounds.md).
+A round also put one object at a time, at about 16 MB/s on overloaded cores, and one of 60 nodes, with 47% CPU steal, reached 29 s. It now [puts several](bug-scale-2-busy-log.md).
+
+A new cluster seemed to begin its backup after 10 s. With a directory as the store, its first record was restorable 1.1 s after `weir cluster init`, so that was probably the start of SeaweedFS.
+
 ## Left
 
-A new leader has kept nothing, so its first round reads each log. With a node killed at 15,000 appends/s, the oldest record was 6 s old in one run. On disks with 50 operations a second it is 15 to 18 s.
-Keeping the frames on followers too would triple the copies and the memory. A larger share of the disk would cost appends after each outage of the store. On a disk that refuses most of its load, the uploads catch up only once that ends.
-
-A round compresses and uploads one object at a time, at about 16 MB/s on overloaded cores. One of 60 nodes, with 47% CPU steal, reached 29 s before these changes.
+After an outage of the store, a log's new records go up at once, but a restore ends before the backlog until that is uploaded. Returning both would need a log with a hole, whose copy and retention stop there today.
+A larger share of the disk for the backlog would cost appends after each outage. On a disk that refuses most of its load, the uploads catch up only once that ends.

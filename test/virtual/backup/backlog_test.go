@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -112,8 +113,8 @@ func TestUploadedOffsetCountsOnlyWhatARestoreReturns(t *testing.T) {
 	})
 }
 
-// requireNewRecordsAfterLoss destroys c while its segment objects are slow, and returns the restored values of log.
-func requireNewRecordsAfterLoss(t *testing.T, c *virtual.Cluster, log string) map[uint64]string {
+// restoreUnderLoad destroys c under load. It returns the restored values of log, and the number of lost ones that were older than maxLoss.
+func restoreUnderLoad(t *testing.T, c *virtual.Cluster, log string) (values map[uint64]string, lostCount int) {
 	stop := startWriters(t, c, log)
 	time.Sleep(2 * maxLoss)
 	acknowledgements, _ := stop()
@@ -122,24 +123,25 @@ func requireNewRecordsAfterLoss(t *testing.T, c *virtual.Cluster, log string) ma
 	c.ObjectStore.SetFault(storetest.Forward)
 	successor := c.StartSuccessor()
 	restore(t, successor, &weirv1.RestoreRequest{})
-	values := readValues(t, successor, log)
+	values = readValues(t, successor, log)
 	require.Greater(t, lossTime.Sub(acknowledgements[0].time), maxLoss)
 	for _, a := range acknowledgements {
-		if lossTime.Sub(a.time) > maxLoss {
-			require.Equal(t, a.value, values[a.offset], "offset=%d", a.offset)
+		if lossTime.Sub(a.time) > maxLoss && a.value != values[a.offset] {
+			lostCount++
 		}
 	}
-	return values
+	return values, lostCount
 }
 
 func TestNewRecordsDoNotWaitForTheFirstUploadOfTheHistory(t *testing.T) {
 	runWithBacklog(t, virtual.Options{NodeCount: 1}, "", func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, "log")
 		appendLargeValues(t, c, "log", backlogRecordCount, 0)
-		delayPuts(c, "/segments/", 2*time.Second)
+		delayPuts(c, "/backups/", time.Second)
 		restartWithStore(c.Nodes[0], virtual.ObjectStoreURL)
 		require.Zero(t, describeLog(t, c, "log").UploadedOffset)
-		requireNewRecordsAfterLoss(t, c, "log")
+		_, lostCount := restoreUnderLoad(t, c, "log")
+		require.Zero(t, lostCount)
 	})
 }
 
@@ -163,9 +165,25 @@ func TestRecoveredLogIsRestoredWholeWhileItsHistoryIsCopied(t *testing.T) {
 		})
 		replicas[0].Start()
 		replicas[1].Start()
-		values := requireNewRecordsAfterLoss(t, c, "log")
+		values, lostCount := restoreUnderLoad(t, c, "log")
+		require.Zero(t, lostCount)
 		for offset, value := range history {
 			require.True(t, value == values[offset], "offset=%d", offset)
 		}
+	})
+}
+
+// The new records are in tail objects, but a restore ends before the gap.
+func TestNewRecordsAreRestoredWhileTheBacklogOfAnOutageIsUploaded(t *testing.T) {
+	runWithBacklog(t, virtual.Options{NodeCount: 1}, virtual.ObjectStoreURL, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendLargeValues(t, c, "log", 1, 0)
+		verifyBackup(t, c)
+		c.ObjectStore.SetFault(rejectWrites)
+		appendLargeValues(t, c, "log", backlogRecordCount, 0)
+		delayPuts(c, "/backups/", 2*time.Second)
+		values, lostCount := restoreUnderLoad(t, c, "log")
+		require.Contains(t, values, uint64(0))
+		knownbug.ExpectFailure(t, "backup-lag", func(check require.TestingT) { require.Zero(check, lostCount) })
 	})
 }
