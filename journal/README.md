@@ -187,7 +187,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
 - [broker-5: a delayed DeleteTopics or AlterConfigs destroyed later records](bug-broker-5-late-administration.md)
 - [bucket-1: the verification accepted a segment object with a damaged index](bug-bucket-1-verify-misses-a-damaged-index.md)
+- [bucket-10: a restore returns a cursor value that was undone](bug-bucket-10-undone-cursor.md)
+- [bucket-17 and incidents-1: many logs fill a disk beside a healthy store](bug-bucket-17-many-open-segments.md)
 - [bucket-2: the verification accepted a lost or damaged segment object while tails had a copy](bug-bucket-2-verify-uses-a-tail-copy.md)
+- [bucket-3: a restore drops records that are reported as uploaded](bug-bucket-3-unrestorable-marks.md)
 - [bucket-4: an undelete returned an earlier log of the name](bug-bucket-4-undelete-of-an-earlier-log.md)
 - [bucket-5: `--to-time` after a forced recovery returned the replaced history](bug-bucket-5-to-time-returns-a-replaced-history.md)
 - [bucket-11: a restore to the latest state accepted the result of `--to-time` as its own](bug-bucket-11-latest-restore-keeps-an-earlier-time.md)
@@ -199,6 +202,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [bucket-18: `--to-time` dropped the empty partitions of a topic](bug-bucket-18-to-time-drops-empty-partitions.md)
 - [bucket-19: a restored log never started after the loss of a recent segment object](bug-bucket-19-restore-stalls-after-a-lost-segment-object.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
+- [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)
 - [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
@@ -221,7 +225,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [commands-3: `weir verify NAME` called an existing log absent](bug-commands-3-verify-absent-log.md)
 - [commands-4: `weir bench` needed the catalog's leader with some flags](bug-commands-4-bench-without-catalog.md)
 - [confirm-1, scale-4: a needed replica or a move waited for the object store](bug-confirm-1-waits-for-the-store.md)
+- [confirm-10: the keys of many logs are missing while all is reported as uploaded](bug-confirm-10-pending-keys.md)
+- [confirm-2 and confirm-3: new records wait for the whole history](bug-confirm-2-history-first.md)
 - [confirm-4: replacements left old records in the object store alone](bug-confirm-4-store-only-copies.md)
+- [confirm-5 and confirm-6: a node that uploads nothing reports success](bug-confirm-5-silent-node.md)
 - [confirm-8: an archive without a WAL lacked the evicted records](bug-confirm-8-archive-without-wal.md)
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
@@ -356,6 +363,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledgercheck-1: the repeat of a lost record was acknowledged as a duplicate](bug-ledgercheck-1-keys-of-a-lost-prefix.md)
 - [ledgercheck-2: a recovery from a replica on loan dropped the uploaded history](bug-ledgercheck-2-recovery-from-a-loan.md)
+- [limits-2: records wait 13 s after a node's return](bug-limits-2-two-rounds.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
@@ -363,6 +371,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
 - [operations-2: a restore into the source's own cluster ignored `--object-store`](bug-operations-2-restore-ignores-a-copy.md)
 - [operations-3: `weir restore --log` took another cluster's log for a deleted one](bug-operations-3-restore-selects-another-cluster.md)
+- [operations-5: the backup lacks the cursors of an empty log from v0.3.0](bug-operations-5-cursor-of-empty-log.md)
 - [operations-6: one undeleted log kept a copied backup from restoring any log](bug-operations-6-origin-in-a-copied-backup.md)
 - [operations-8: `--to-time` restored a former, lower retention](bug-operations-8-to-time-takes-a-lower-retention.md)
 - [operations-9: `--to-time` took the predecessor of a cluster, and revived a revoked token](bug-operations-9-to-time-selects-the-predecessor.md)
@@ -380,6 +389,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
 - [operations-4: without the object store, a smaller log gave up its last readable copies](bug-operations-4-shrink-without-store.md)
 - [The origin of a deleted log was collected within that log's restore window](bug-origin-of-a-deleted-log.md)
+- [page-4: the status is healthy while the backup breaks its promise](bug-page-4-late-backup-problem.md)
 - [probe-aliasing: a leader with a small CPU quota was not replaced](bug-probe-aliasing-cpu-quota.md)
 - [procedures-1: `log recover` keeps a store without its first segment](bug-procedures-1-missing-first-segment.md)
 - [procedures-2: a later replica's segments enter an old archive](bug-procedures-2-mixed-archive.md)
@@ -442,6 +452,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
 - [roster-2: KafkaJS consumers stop after two minutes without a coordinator (open)](bug-roster-2-long-split.md)
 - [roster-3: a listing omitted the groups of a coordinator that had moved behind a cut link](bug-roster-3-stale-coordinator.md)
+- [runbooks-1: a rolling restart that turns the backup on never ends](bug-runbooks-1-rolling-backup.md)
 - [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
 - [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
 - [runbooks-2: a later partition of a protected topic is not protected](bug-runbooks-2-unprotected-partition.md)
@@ -450,6 +461,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [runbooks-8: the longest archive lacked the newest records](bug-runbooks-8-split-archive.md)
 - [sarama-recreation, confirm-13: an empty recreated log has two first offsets](bug-sarama-recreation-first-offset.md)
 - [scale-1: two full followers stopped a log for good](bug-scale-1-full-followers.md)
+- [scale-2: one log at 40 MB/s outruns its backup](bug-scale-2-busy-log.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
 - [silent-original: a copy deleted the evicted records of its stopped original](bug-silent-original.md)

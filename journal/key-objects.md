@@ -23,7 +23,7 @@ A *key object* has the live keys of a range of offsets, in hash order, without t
 
 - The keys after the mark are read from frames: up to 64 MiB or three hours of each log.
 - A restore joins small objects into files of 131,072 keys, and merges those in the background. The busiest log's day begins as about 2,400 files. At the rate below, its 400 million keys would delay its first append by six minutes.
-- A damaged key object fails `weir backup verify` and the restore of its log until it is moved away. Nothing uploads it again.
+- A damaged key object fails `weir backup verify` and the restore of its log until it is [uploaded again](bug-bucket-6-lost-tails.md).
 
 ## Independent test
 

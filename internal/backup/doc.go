@@ -8,7 +8,8 @@
 //
 // Invariants:
 //   - Only applied state is uploaded, and an upload begins at the end of an acknowledged one. So a change of leaders can cause
-//     an overlap, but no gap.
+//     an overlap, but no gap. The exception is a detachedTail, which no mark counts until its gap is closed.
+//   - A segment object with a checkpoint follows the acknowledgement of all before it. The others are put concurrently.
 //   - Retention removes only records that segment objects have; see sequencer.Policy.WaitsForUploads.
 //   - Nothing is written before the store has the catalog's identity, the keyring has the backup's key, and a probe has passed.
 //   - No other package waits for this one, except for a restore.

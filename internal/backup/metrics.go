@@ -8,7 +8,7 @@ import (
 
 var (
 	pendingAgeMetric = prometheus.NewDesc("weir_backup_oldest_pending_seconds",
-		"Age of the oldest committed record that is not in the object store, in the logs that the node leads.", nil, nil)
+		"Age of the oldest committed record, cursor or key that a restore would not return, in the logs that the node leads.", nil, nil)
 	failingMetric = prometheus.NewDesc("weir_backup_failing",
 		"1 while the node's uploads fail, or it lacks the object store of its cluster.", nil, nil)
 	dependentLogsMetric = prometheus.NewDesc("weir_backup_dependent_logs",
