@@ -51,9 +51,8 @@ type Service struct {
 	// repairRequests is the set of the logs whose objects the audit must all read next.
 	repairRequests sync.Map
 	ownTails       ownTailQueue
-	// segmentRequests wakes the goroutines that upload segment objects, and tailRequests the one for tail objects.
+	// segmentRequests wakes the goroutines that upload segment objects.
 	segmentRequests chan struct{}
-	tailRequests    tailRequester
 	failures        failureTable
 	sample          atomic.Pointer[statusSample]
 	pendingTimes    pendingTimeCache
@@ -72,7 +71,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
 		memory:   newObjectMemory(budget.Backup.ComputeBytes(memoryLimit)),
-		failures: failureTable{logger: logger}, origins: newOriginTable(), tailRequests: tailRequester{requests: make(chan struct{}, 1)},
+		failures: failureTable{logger: logger}, origins: newOriginTable(),
 	}
 }
 
@@ -90,7 +89,7 @@ func (s *Service) Run(ctx context.Context) {
 	} else {
 		jobs.Go(func() { s.watchStore(ctx) })
 		jobs.Go(func() {
-			s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tailRequests.requests, s.newTailUploader())
+			s.repeatJobOnRequest(ctx, jobTails, tailInterval, s.tiering.tailRequests.requests, s.newTailUploader())
 		})
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
@@ -114,15 +113,11 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// connectNode gives each node of the process its callbacks. It does not wait for the check of the store, after which the first round
-// would have to read all frames from the disk.
+// connectNode gives each node of the process its key backup.
 func (s *Service) connectNode(ctx context.Context) {
 	for delay := time.Duration(0); timer.Wait(ctx, delay); delay = pollInterval {
 		if local := s.member.Node(); local != nil {
 			local.SetKeyBackup(s)
-			if s.stores.URL != "" {
-				local.KeepFrames(&s.tailRequests)
-			}
 		}
 	}
 }

@@ -3,6 +3,8 @@ package backup
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/storage/engine"
 )
 
 // electionDelay lets the elections of one fault share a tail object.
@@ -13,6 +15,9 @@ type tailRequester struct {
 	requests    chan struct{}
 	isScheduled atomic.Bool
 }
+
+// UploadRequester returns node.Config.Uploads.
+func (t *Tiering) UploadRequester() engine.UploadRequester { return &t.tailRequests }
 
 // RequestUpload does not block.
 func (r *tailRequester) RequestUpload() {

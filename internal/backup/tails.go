@@ -64,7 +64,7 @@ func (u *tailUploader) uploadTails(ctx context.Context, target *bucket.Bucket) e
 	}
 	local.StartUploadRound()
 	select {
-	case <-u.tailRequests.requests:
+	case <-u.tiering.tailRequests.requests:
 	default:
 	}
 	led := u.listLedLogs(local)
@@ -168,7 +168,7 @@ func (r *tailRound) addUnkeptLogs(ctx context.Context) error {
 }
 
 func (r *tailRound) isNextRoundDue() bool {
-	return len(r.tailRequests.requests) > 0 || !time.Now().Before(r.nextRoundTime)
+	return len(r.tiering.tailRequests.requests) > 0 || !time.Now().Before(r.nextRoundTime)
 }
 
 // addUnkeptFrames continues the contiguous ranges of log, up to its detachedTail or else to its end.

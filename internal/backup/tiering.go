@@ -35,8 +35,9 @@ type EvictionPolicy struct {
 // Tiering implements node.ObjectSource. It exists before its node, and answers once Service.ConnectTiering has been called.
 type Tiering struct {
 	*objectsource.Source
-	policy  EvictionPolicy
-	service atomic.Pointer[Service]
+	policy       EvictionPolicy
+	service      atomic.Pointer[Service]
+	tailRequests tailRequester
 	// fillTime is until when missing ranges are filled without asking the store, in Unix nanoseconds.
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
@@ -51,6 +52,7 @@ type Tiering struct {
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
 	t := &Tiering{policy: policy, holders: holderTable{isCopied: map[*catalog.Log]bool{}}}
+	t.tailRequests.requests = make(chan struct{}, 1)
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t
 }

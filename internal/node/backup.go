@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/engine"
+	"github.com/saltmarsh/weir/internal/node/memory"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -33,8 +33,13 @@ func (n *Node) ExportFrames(ctx context.Context, log ids.LogID, from store.Posit
 	return chunk, err
 }
 
-// KeepFrames is that of engine.Engine. ExportFrames returns the kept frames without a read.
-func (n *Node) KeepFrames(requester engine.UploadRequester) { n.engine.KeepFrames(requester) }
+// keepFrames precedes the first apply, so that no new record waits for a backlog. ExportFrames returns the kept frames without a read.
+func (n *Node) keepFrames() {
+	if n.config.Uploads != nil {
+		n.engine.SetKeptFrameLimits(memory.ComputeKeptFrameBytes(n.config.MemoryLimit, 100, 0))
+		n.engine.KeepFrames(n.config.Uploads)
+	}
+}
 
 // StartUploadRound is that of engine.Engine.
 func (n *Node) StartUploadRound() { n.engine.StartUploadRound() }

@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -73,6 +74,8 @@ type Config struct {
 	EncodeNewerCatalog func(historyID, version uint64) []byte
 	// Objects is nil, or the last source of the records that no replica has.
 	Objects ObjectSource
+	// Uploads, unless it is nil, makes the replicas keep their new frames for an upload.
+	Uploads engine.UploadRequester
 	// IgnoresBackup lets retention remove records that are not in the object store of the cluster.
 	IgnoresBackup bool
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.

@@ -216,6 +216,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())
 	}
+	n.keepFrames()
 	return recovered.Values[witnessKey], nil
 }
 

@@ -160,6 +160,9 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	})
 	defer tiering.Close()
 	clusterConfig.Node.Objects = tiering
+	if stores.URL != "" {
+		clusterConfig.Node.Uploads = tiering.UploadRequester()
+	}
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
