@@ -50,3 +50,9 @@ func TestProtectionIsCarriedOverUnlessADeletionHasBegun(t *testing.T) {
 	require.True(t, recovered.Apply(new(recovered.BuildCarryOver(replaced))).Log(log.ID).Settings.IsProtected)
 	require.Empty(t, recovered.Apply(&Delta{PutLogs: []Log{closing}}).BuildCarryOver(replaced).PutLogs)
 }
+
+func TestLostPrefixOutlastsARepeatOfItsRecovery(t *testing.T) {
+	recoveries := []Recovery{{Survivor: 1, LostPrefixEnd: 40}, {Survivor: 1}, {Survivor: 2}}
+	require.EqualValues(t, 40, findLostPrefixEnd(recoveries[:2]))
+	require.Zero(t, findLostPrefixEnd(recoveries))
+}

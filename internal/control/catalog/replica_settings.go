@@ -13,7 +13,7 @@ type ReplicaSettings struct {
 	IsFromVersion3 bool
 	// MinOffset is Log.MinOffset.
 	MinOffset uint64
-	// LostPrefixEnd is that of the last Recovery, or 0.
+	// LostPrefixEnd is the result of findLostPrefixEnd.
 	LostPrefixEnd uint64
 	// HasObjectStore means that the catalog records an object store.
 	HasObjectStore bool
@@ -35,13 +35,23 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset, HasObjectStore: s.ObjectStore != "",
 		IsClosing: log.Closing,
 	}
-	if len(recoveries) > 0 {
-		settings.LostPrefixEnd = recoveries[len(recoveries)-1].LostPrefixEnd
-	}
+	settings.LostPrefixEnd = findLostPrefixEnd(recoveries)
 	if log.SettingsHistoryID == s.HistoryID() {
 		settings.Revision.Version, settings.Revision.InheritedLimits = log.SettingsVersion, log.InheritedLimits
 	}
 	return settings
+}
+
+// findLostPrefixEnd returns the highest LostPrefixEnd among the last recoveries that have one survivor. The repeat of an interrupted
+// recovery has none, because the survivor has already given up those records. Another survivor may have them.
+func findLostPrefixEnd(recoveries []Recovery) (endOffset uint64) {
+	for index, recovery := range recoveries {
+		if index > 0 && recovery.Survivor != recoveries[index-1].Survivor {
+			endOffset = 0
+		}
+		endOffset = max(endOffset, recovery.LostPrefixEnd)
+	}
+	return endOffset
 }
 
 // GetInheritedLimits returns the limits of log that no update has named since the last recovery of the catalog. The

@@ -25,7 +25,7 @@ type Settings struct {
 	SegmentAge   time.Duration
 	// MinOffset is the lowest offset that new records may get.
 	MinOffset uint64
-	// LostPrefixEnd is 0, or the offset before which the last forced recovery has lost the records.
+	// LostPrefixEnd is 0, or the offset before which forced recoveries have lost the records.
 	LostPrefixEnd uint64
 	// IsBackedUp is sequencer.Policy.WaitsForUploads.
 	IsBackedUp bool
