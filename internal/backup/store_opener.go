@@ -30,6 +30,10 @@ type StoreOpener struct {
 	AllowsPlaintext bool
 	// RestoreWindow is how long every past state stays restorable.
 	RestoreWindow time.Duration
+	// MaxRequests is that of objectstore.Options, for all stores of the node together.
+	MaxRequests int
+
+	pool objectstore.Pool
 }
 
 // CheckSettings fails if URL is invalid, or lacks a region or credentials. It sends no request.
@@ -55,8 +59,9 @@ func (o *StoreOpener) openStore(ctx context.Context, url string, access objectst
 			return nil, cmp.Or(errors.Unwrap(err), err) // The cache adds a prefix.
 		}
 	}
-	return objectstore.Open(location, objectstore.Options{
+	return objectstore.OpenContext(ctx, location, objectstore.Options{
 		Access: access, FileSystem: o.FS, Network: o.Network, Credentials: o.AWS.Credentials, Region: o.AWS.Region,
+		Pool: &o.pool, MaxRequests: o.MaxRequests,
 	})
 }
 

@@ -14,7 +14,7 @@ func newStoreOpener(ctx context.Context, host Host, settings config.Node) (opene
 	opener = &backup.StoreOpener{
 		IsDisabled: store.URL == config.NoObjectStore, Endpoint: store.Endpoint, FS: host.FS, Network: host.Network, AWS: host.AWS,
 		AllowsPlaintext: store.AllowsPlaintext || (store.KeyFile == "" && settings.CertificateDirectory == ""),
-		RestoreWindow:   store.RestoreWindow,
+		RestoreWindow:   store.RestoreWindow, MaxRequests: host.Descriptors.ObjectStoreRequests,
 	}
 	if store.KeyFile != "" {
 		opener.Keyring, err = backup.LoadKeyring(store.KeyFile)

@@ -6,23 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
 )
 
-const (
-	maxBackoff             = 5 * time.Second
-	minBytesPerSecond      = 1 << 20
-	comparisonRequestBytes = 4 << 20
-)
+const comparisonRequestBytes = 4 << 20
 
 // errExists is a backend's answer to the creation of a name that exists, whatever its content.
 var errExists = fmt.Errorf("%w: not compared yet", ErrConflict)
 
 // backend makes single requests with valid arguments. It returns a definite error only if the store has given that answer.
+// A request may outlive its ctx, and reports its progress to getProgress(ctx).
 type backend interface {
+	// computeCommitTime returns how long the store may work on an object of sizeBytes without showing progress.
+	computeCommitTime(sizeBytes int64) time.Duration
+	// recoverFromStall follows a request that has made no progress. It reports whether another attempt can fare better.
+	recoverFromStall() bool
 	createObject(ctx context.Context, name string, content *io.SectionReader) error
 	readRange(ctx context.Context, name string, offset, lengthBytes int64) ([]byte, Info, error)
 	// listPage may return no object and a token, with which the caller repeats the request.
@@ -36,9 +36,12 @@ type client struct {
 	location Location
 	options  Options
 	backend  backend
+	limit    *requestLimit
 
 	mutex  sync.Mutex
 	counts Counts
+	// answerTime is that of the last definite answer.
+	answerTime time.Time
 }
 
 func (c *client) Put(ctx context.Context, name string, content *io.SectionReader) error {
@@ -53,8 +56,10 @@ func (c *client) putObject(ctx context.Context, name string, content *io.Section
 	if sizeBytes < 1 || sizeBytes > MaxObjectBytes {
 		return fmt.Errorf("%w: sizeBytes=%d must be from 1 to %d", ErrInvalidArgument, sizeBytes, int64(MaxObjectBytes))
 	}
-	err := c.runRequest(ctx, &c.counts.PutRequests, sizeBytes, func(ctx context.Context) error {
-		return c.backend.createObject(ctx, name, io.NewSectionReader(content, 0, sizeBytes))
+	borrowed := &revocableReader{source: content}
+	defer borrowed.revoke()
+	_, err := runRequest(ctx, c, &c.counts.PutRequests, sizeBytes, func(ctx context.Context) (any, error) {
+		return nil, c.backend.createObject(ctx, name, io.NewSectionReader(borrowed, 0, sizeBytes))
 	})
 	if errors.Is(err, errExists) {
 		// An earlier attempt whose response was lost may have created it.
@@ -98,7 +103,7 @@ func (c *client) Get(ctx context.Context, name string, offset, lengthBytes int64
 	return data, info, c.describeError("get", name, err)
 }
 
-func (c *client) getRange(ctx context.Context, name string, offset, lengthBytes int64) (data []byte, info Info, err error) {
+func (c *client) getRange(ctx context.Context, name string, offset, lengthBytes int64) ([]byte, Info, error) {
 	if err := checkName(name); err != nil {
 		return nil, Info{}, err
 	}
@@ -106,15 +111,19 @@ func (c *client) getRange(ctx context.Context, name string, offset, lengthBytes 
 		return nil, Info{}, fmt.Errorf("%w: offset=%d must be from 0 and lengthBytes=%d from 1 to %d",
 			ErrInvalidArgument, offset, lengthBytes, int64(MaxObjectBytes))
 	}
-	err = c.runRequest(ctx, &c.counts.GetRequests, lengthBytes, func(ctx context.Context) (err error) {
-		data, info, err = c.backend.readRange(ctx, name, offset, lengthBytes)
-		return err
+	type response struct {
+		data []byte
+		info Info
+	}
+	result, err := runRequest(ctx, c, &c.counts.GetRequests, 0, func(ctx context.Context) (response, error) {
+		data, info, err := c.backend.readRange(ctx, name, offset, lengthBytes)
+		return response{data, info}, err
 	})
 	if err != nil {
 		return nil, Info{}, err
 	}
-	c.addCount(&c.counts.ReadBytes, int64(len(data)))
-	return data, info, nil
+	c.addCount(&c.counts.ReadBytes, int64(len(result.data)))
+	return result.data, result.info, nil
 }
 
 // Stat reads the first byte. The response to a HEAD has no body, so its 404 does not tell a missing object from a
@@ -145,26 +154,29 @@ func (c *client) listObjects(ctx context.Context, prefix, startAfter string, pag
 	case pageSize < 1 || pageSize > MaxPageSize:
 		return Page{}, fmt.Errorf("%w: pageSize=%d must be from 1 to %d", ErrInvalidArgument, pageSize, MaxPageSize)
 	}
-	for token := ""; ; {
-		var page Page
-		var nextToken string
-		err := c.runRequest(ctx, &c.counts.ListRequests, 0, func(ctx context.Context) (err error) {
-			page, nextToken, err = c.backend.listPage(ctx, prefix, startAfter, token, pageSize)
-			if err != nil {
-				return err
+	type response struct {
+		page      Page
+		nextToken string
+	}
+	for nextToken := ""; ; {
+		token := nextToken // An abandoned request may still read it.
+		result, err := runRequest(ctx, c, &c.counts.ListRequests, 0, func(ctx context.Context) (response, error) {
+			page, nextToken, err := c.backend.listPage(ctx, prefix, startAfter, token, pageSize)
+			if err == nil {
+				err = checkPageOrder(page, prefix, startAfter)
 			}
-			return checkPageOrder(page, prefix, startAfter)
+			return response{page, nextToken}, err
 		})
 		if err != nil {
 			return Page{}, err
 		}
-		if page.IsLast || len(page.Objects) > 0 {
-			return page, nil
+		if result.page.IsLast || len(result.page.Objects) > 0 {
+			return result.page, nil
 		}
-		if nextToken == "" || nextToken == token {
+		if result.nextToken == "" || result.nextToken == token {
 			return Page{}, fmt.Errorf("%w: an incomplete listing does not advance", ErrUnsupported)
 		}
-		token = nextToken
+		nextToken = result.nextToken
 	}
 }
 
@@ -183,8 +195,8 @@ func checkPageOrder(page Page, prefix, startAfter string) error {
 func (c *client) Delete(ctx context.Context, name string) error {
 	err := c.checkChange(name)
 	if err == nil {
-		err = c.runRequest(ctx, &c.counts.DeleteRequests, 0, func(ctx context.Context) error {
-			return c.backend.deleteObject(ctx, name)
+		_, err = runRequest(ctx, c, &c.counts.DeleteRequests, 0, func(ctx context.Context) (any, error) {
+			return nil, c.backend.deleteObject(ctx, name)
 		})
 	}
 	return c.describeError("delete", name, err)
@@ -210,36 +222,6 @@ func (c *client) addCount(counter *int64, increment int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	*counter += increment
-}
-
-// runRequest calls request until it returns anything but a transientError, and counts each attempt in counter.
-func (c *client) runRequest(ctx context.Context, counter *int64, contentBytes int64, request func(context.Context) error) error {
-	timeout := c.options.AttemptTimeout + time.Duration(contentBytes)*time.Second/minBytesPerSecond
-	backoff := c.options.InitialBackoff
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	for attemptCount := 1; ; attemptCount++ {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		c.addCount(counter, 1)
-		err := request(attemptContext)
-		cancel()
-		if isDefinite(err) {
-			return err
-		}
-		c.addCount(&c.counts.FailedRequests, 1)
-		if !errors.As(err, new(transientError)) || attemptCount >= c.options.MaxAttempts {
-			return fmt.Errorf("attempt %d: %w", attemptCount, err)
-		}
-		select {
-		case <-time.After(backoff - rand.N(backoff)/2):
-			backoff = min(2*backoff, maxBackoff)
-		case <-ctx.Done():
-		}
-		if ctx.Err() != nil {
-			return fmt.Errorf("%w after attempt %d: %w", ctx.Err(), attemptCount, err)
-		}
-	}
 }
 
 // describeError names the operation, and turns everything but a definite answer into ErrUnknown.

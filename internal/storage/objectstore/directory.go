@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,7 +22,10 @@ const (
 	temporarySuffix        = ".partial_object"
 	// temporaryFileLifetime is the age at which Open removes a temporary file. A Put that still uses it fails.
 	temporaryFileLifetime = time.Hour
-	copyBufferBytes       = 1 << 20
+	// copyBufferBytes is the unit of progress.
+	copyBufferBytes = 256 << 10
+	// directoryCommitBytesPerSecond is low, because a network file system sends a whole file during its sync.
+	directoryCommitBytesPerSecond = 64 << 10
 )
 
 // directoryBackend keeps each object in a file. It writes and syncs a temporary file, and links it to its name, which
@@ -30,7 +34,7 @@ type directoryBackend struct {
 	fileSystem         vfs.FS
 	objectDirectory    string
 	temporaryDirectory string
-	// unsyncedNames has the names whose directory sync has failed. A second sync would prove nothing.
+	// unsyncedNames has the names whose directory sync has failed. A second sync proves nothing until rewriteObject.
 	unsyncedNames sync.Map
 }
 
@@ -38,26 +42,45 @@ func newDirectoryBackend(directory string, options Options) (*directoryBackend, 
 	if options.FileSystem == nil {
 		return nil, fmt.Errorf("%w: a directory needs FileSystem", ErrInvalidArgument)
 	}
-	backend := &directoryBackend{
+	return &directoryBackend{
 		fileSystem:         options.FileSystem,
 		objectDirectory:    filepath.Join(directory, objectDirectory),
 		temporaryDirectory: filepath.Join(directory, temporaryDirectoryName),
-	}
-	if options.Access == Create {
-		if err := vfs.CreateRootDirectory(options.FileSystem, backend.objectDirectory); err != nil {
-			return nil, err
+	}, nil
+}
+
+func (b *directoryBackend) prepareWrites(ctx context.Context, access Access) error {
+	if access == Create {
+		if err := vfs.CreateRootDirectory(b.fileSystem, b.objectDirectory); err != nil {
+			return err
 		}
 	}
-	if options.Access != ReadOnly && backend.checkStore() == nil {
-		backend.removeExpiredTemporaryFiles()
+	if b.checkStore() == nil {
+		b.removeExpiredTemporaryFiles(ctx)
 	}
-	return backend, nil
+	return nil
+}
+
+func (b *directoryBackend) computeCommitTime(sizeBytes int64) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / directoryCommitBytesPerSecond
+}
+
+// recoverFromStall is false, because another attempt would only block another thread.
+func (b *directoryBackend) recoverFromStall() bool { return false }
+
+// finishStep records the progress of a request, and fails if nobody waits for it any more.
+func finishStep(ctx context.Context) error {
+	getProgress(ctx).stepCount.Add(1)
+	return ctx.Err()
 }
 
 // removeExpiredTemporaryFiles removes what crashed processes have left. A failure costs only space.
-func (b *directoryBackend) removeExpiredTemporaryFiles() {
+func (b *directoryBackend) removeExpiredTemporaryFiles(ctx context.Context) {
 	fileNames, _ := b.fileSystem.List(b.temporaryDirectory)
 	for _, fileName := range fileNames {
+		if finishStep(ctx) != nil {
+			return
+		}
 		path := filepath.Join(b.temporaryDirectory, fileName)
 		info, err := b.fileSystem.Stat(path)
 		if err == nil && strings.HasSuffix(fileName, temporarySuffix) && time.Since(time.Unix(0, info.ModifyTimeNanos)) > temporaryFileLifetime {
@@ -92,7 +115,7 @@ func (b *directoryBackend) createObject(ctx context.Context, name string, conten
 	if err := b.checkStore(); err != nil {
 		return err
 	}
-	temporaryPath := filepath.Join(b.temporaryDirectory, rand.Text()+temporarySuffix)
+	temporaryPath := b.createTemporaryPath()
 	defer func() { _ = b.fileSystem.Remove(temporaryPath) }()
 	if err := b.writeTemporaryFile(ctx, temporaryPath, content); err != nil {
 		return markDenial(err)
@@ -101,18 +124,52 @@ func (b *directoryBackend) createObject(ctx context.Context, name string, conten
 	if err := b.fileSystem.MkdirAll(filepath.Dir(path)); err != nil {
 		return markDenial(err)
 	}
+	if err := finishStep(ctx); err != nil {
+		return err
+	}
+	// A failure that is recorded later may concern the entry that this call creates.
+	failure, hasFailed := b.unsyncedNames.Load(name)
 	linkErr := b.fileSystem.Link(temporaryPath, path)
 	if linkErr != nil && !errors.Is(linkErr, fs.ErrExist) {
 		return markDenial(linkErr)
 	}
+	if hasFailed && linkErr != nil {
+		if err := b.rewriteObject(ctx, path); err != nil {
+			return markDenial(err)
+		}
+	}
+	b.unsyncedNames.CompareAndDelete(name, failure)
 	// Another process may have created the file or one of its directories, and not synced it yet.
-	if err := b.syncAncestors(name); err != nil {
+	if err := b.syncAncestors(ctx, name); err != nil {
 		return err
 	}
 	if linkErr != nil {
 		return errExists
 	}
 	return nil
+}
+
+func (b *directoryBackend) createTemporaryPath() string {
+	return filepath.Join(b.temporaryDirectory, rand.Text()+temporarySuffix)
+}
+
+// rewriteObject atomically replaces the file at path with a copy. That is a new change of its directory, which the next sync must write.
+func (b *directoryBackend) rewriteObject(ctx context.Context, path string) error {
+	file, err := b.fileSystem.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return err
+	}
+	temporaryPath := b.createTemporaryPath()
+	defer func() { _ = b.fileSystem.Remove(temporaryPath) }()
+	if err := b.writeTemporaryFile(ctx, temporaryPath, io.NewSectionReader(file, 0, sizeBytes)); err != nil {
+		return err
+	}
+	return b.fileSystem.Rename(temporaryPath, path)
 }
 
 func (b *directoryBackend) writeTemporaryFile(ctx context.Context, path string, content *io.SectionReader) (err error) {
@@ -127,7 +184,7 @@ func (b *directoryBackend) writeTemporaryFile(ctx context.Context, path string, 
 	defer func() { err = errors.Join(err, file.Close()) }()
 	buffer := make([]byte, min(content.Size(), copyBufferBytes))
 	for offset := int64(0); offset < content.Size(); offset += copyBufferBytes {
-		if err := ctx.Err(); err != nil {
+		if err := finishStep(ctx); err != nil {
 			return err
 		}
 		chunk := buffer[:min(content.Size()-offset, copyBufferBytes)]
@@ -142,15 +199,18 @@ func (b *directoryBackend) writeTemporaryFile(ctx context.Context, path string, 
 }
 
 // syncAncestors makes the path from objectDirectory to an object durable.
-func (b *directoryBackend) syncAncestors(name string) error {
+func (b *directoryBackend) syncAncestors(ctx context.Context, name string) error {
 	for path := b.getPath(name); path != b.objectDirectory; path = filepath.Dir(path) {
+		if err := finishStep(ctx); err != nil {
+			return err
+		}
 		if err := b.fileSystem.SyncDirectory(filepath.Dir(path)); err != nil {
-			b.unsyncedNames.Store(name, err)
+			b.unsyncedNames.Store(name, &err)
 			break
 		}
 	}
 	if err, hasFailed := b.unsyncedNames.Load(name); hasFailed {
-		return fmt.Errorf("the name may not be durable, so the object needs another one: %w", err.(error))
+		return fmt.Errorf("the name may not be durable: %w", *err.(*error))
 	}
 	return nil
 }
@@ -171,7 +231,7 @@ func newInfo(name string, fileInfo vfs.FileInfo) Info {
 	return Info{Name: name, SizeBytes: fileInfo.Size, ModifyTime: time.Unix(0, fileInfo.ModifyTimeNanos)}
 }
 
-func (b *directoryBackend) readRange(_ context.Context, name string, offset, lengthBytes int64) ([]byte, Info, error) {
+func (b *directoryBackend) readRange(ctx context.Context, name string, offset, lengthBytes int64) ([]byte, Info, error) {
 	info, err := b.statObject(name)
 	if err != nil {
 		return nil, Info{}, err
@@ -186,8 +246,14 @@ func (b *directoryBackend) readRange(_ context.Context, name string, offset, len
 	}
 	defer file.Close()
 	data := make([]byte, end-start)
-	if count, err := file.ReadAt(data, start); count < len(data) {
-		return nil, Info{}, err
+	for chunk := range slices.Chunk(data, copyBufferBytes) {
+		if err := finishStep(ctx); err != nil {
+			return nil, Info{}, err
+		}
+		if count, err := file.ReadAt(chunk, start); count < len(chunk) {
+			return nil, Info{}, err
+		}
+		start += int64(len(chunk))
 	}
 	return data, info, nil
 }
@@ -206,9 +272,6 @@ func (b *directoryBackend) listPage(ctx context.Context, prefix, startAfter, _ s
 // appendObjects appends the objects below prefix, which is empty or ends with a slash, that follow startAfter, until
 // there are maxCount.
 func (b *directoryBackend) appendObjects(ctx context.Context, objects []Info, prefix, startAfter string, maxCount int) ([]Info, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
 	fileNames, err := b.fileSystem.List(b.getPath(prefix))
 	if err != nil && !isMissing(err) {
 		return nil, err
@@ -221,6 +284,9 @@ func (b *directoryBackend) appendObjects(ctx context.Context, objects []Info, pr
 		isBeforeStart := name < startAfter && !strings.HasPrefix(startAfter, name+"/")
 		if isBeforeStart || !isValidName(name) {
 			continue
+		}
+		if err := finishStep(ctx); err != nil {
+			return nil, err
 		}
 		fileInfo, err := b.fileSystem.Stat(b.getPath(name))
 		switch {
@@ -240,9 +306,12 @@ func (b *directoryBackend) appendObjects(ctx context.Context, objects []Info, pr
 }
 
 // deleteObject leaves empty directories, because their removal would race with another process's createObject.
-func (b *directoryBackend) deleteObject(_ context.Context, name string) error {
+func (b *directoryBackend) deleteObject(ctx context.Context, name string) error {
 	path := b.getPath(name)
 	_, err := b.statObject(name)
+	if err == nil {
+		err = finishStep(ctx)
+	}
 	if err == nil {
 		err = markDenial(b.fileSystem.Remove(path))
 	}

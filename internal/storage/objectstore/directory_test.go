@@ -89,8 +89,15 @@ func TestRepeatedOperationSyncsWhatAnotherProcessHasNot(t *testing.T) {
 	require.Empty(t, listDurableNames())
 	require.NoError(t, second.Put(t.Context(), "a/b", storetest.NewContent("content")))
 	require.Equal(t, []string{"a/b"}, listDurableNames())
-	// The store that has seen the failed sync does not trust another one.
+	// The store that has seen the failed sync trusts another one only after it has changed the directory again.
+	fileSystem.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OpRename {
+			return syscall.EIO
+		}
+		return nil
+	})
 	storetest.RequireUnknown(t, first.Put(t.Context(), "a/b", storetest.NewContent("content")))
+	fileSystem.SetHook(nil)
 	require.NoError(t, first.Put(t.Context(), "a/c", storetest.NewContent("content")))
 
 	fileSystem.SetHook(failDirectorySyncs)
@@ -98,6 +105,24 @@ func TestRepeatedOperationSyncsWhatAnotherProcessHasNot(t *testing.T) {
 	fileSystem.SetHook(nil)
 	require.NoError(t, second.Delete(t.Context(), "a/b"))
 	require.Equal(t, []string{"a/c"}, listDurableNames())
+}
+
+func TestPutIsRepeatedUnderTheSameNameAfterAFailedSync(t *testing.T) {
+	fileSystem := vfs.NewMemFS()
+	store := storetest.OpenDirectory(t, fileSystem, storeDirectory, objectstore.Create)
+	fileSystem.SetHook(failDirectorySyncs)
+	for range 2 {
+		for _, name := range []string{"a/b", "a/c"} {
+			storetest.RequireUnknown(t, store.Put(t.Context(), name, storetest.NewContent("content")))
+		}
+	}
+	fileSystem.SetHook(nil)
+	require.NoError(t, store.Put(t.Context(), "a/b", storetest.NewContent("content")))
+	require.ErrorIs(t, store.Put(t.Context(), "a/c", storetest.NewContent("other")), objectstore.ErrConflict)
+	restarted := storetest.OpenDirectory(t, fileSystem.CrashClone(nil), storeDirectory, objectstore.ReadOnly)
+	for _, name := range []string{"a/b", "a/c"} {
+		require.Equal(t, "content", string(storetest.ReadObject(t, restarted, name)))
+	}
 }
 
 func TestMissingDirectoryIsUnknownAndNotCreated(t *testing.T) {

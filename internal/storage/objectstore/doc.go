@@ -7,6 +7,11 @@
 // or with ErrUnknown. After ErrUnknown the object may or may not exist, and a Put or Delete may still take effect.
 // ErrUnknown therefore never permits a deletion, and a deleted name must never be used again.
 //
+// # Deadlines
+//
+// An operation ends with its context, also on a hung mount, and by itself once it makes no progress. Nothing limits the duration of one
+// that does. A Pool bounds the concurrent requests.
+//
 // # Call order
 //
 // ParseLocation, Open, then CreateIdentity (once per cluster) or ReadIdentity, then Probe. Open sends no request. A

@@ -53,6 +53,9 @@ func (e unknownError) Is(target error) bool {
 	return target == ErrUnknown || (slices.Contains(exposedCauses, target) && errors.Is(e.cause, target))
 }
 
+// errThrottled is a store's demand for a lower rate of requests.
+var errThrottled = errors.New("throttled")
+
 // transientError is a failed attempt that is worth repeating.
 type transientError struct{ error }
 

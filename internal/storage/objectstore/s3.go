@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"path"
 	"strings"
@@ -20,7 +19,8 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-const maxIdleConnections = 256
+// s3CommitBytesPerSecond is the lowest rate at which a server is expected to store an object that it has received.
+const s3CommitBytesPerSecond = 1 << 20
 
 // s3Backend keeps objects in a bucket.
 type s3Backend struct {
@@ -38,22 +38,12 @@ func newS3Backend(location Location, options Options) (*s3Backend, error) {
 	if location.Endpoint == "" && options.Region == "" {
 		return nil, fmt.Errorf("%w: a bucket without an endpoint needs a region", ErrInvalidArgument)
 	}
-	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return options.Network.Dial(ctx, address)
-		},
-		TLSClientConfig:     options.TLSConfig,
-		TLSHandshakeTimeout: options.AttemptTimeout,
-		DisableCompression:  true,
-		MaxIdleConnsPerHost: maxIdleConnections,
-		IdleConnTimeout:     time.Minute,
-	}
+	transport := options.Pool.getTransport(options)
 	apiOptions := s3.Options{
 		Region:      cmp.Or(options.Region, "us-east-1"),
 		Credentials: options.Credentials,
 		HTTPClient: &http.Client{
-			Transport: transport,
+			Transport: progressTransport{transport},
 			// net/http would follow a 301 with a GET, whose success would acknowledge a PUT.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
@@ -73,6 +63,16 @@ func newS3Backend(location Location, options Options) (*s3Backend, error) {
 		api: s3.New(apiOptions), transport: transport, bucket: location.Bucket,
 		keyPrefix: path.Join(location.Prefix, objectDirectory) + "/",
 	}, nil
+}
+
+func (b *s3Backend) computeCommitTime(sizeBytes int64) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / s3CommitBytesPerSecond
+}
+
+// recoverFromStall closes the idle connections, each of which may lead to the same dead address and cost another timeout.
+func (b *s3Backend) recoverFromStall() bool {
+	b.transport.CloseIdleConnections()
+	return true
 }
 
 func (b *s3Backend) createObject(ctx context.Context, name string, content *io.SectionReader) error {
@@ -207,7 +207,9 @@ func classifyS3Error(err error) error {
 		return fmt.Errorf("%w: %w", ErrDenied, err)
 	case http.StatusNotImplemented:
 		return fmt.Errorf("%w: %w", ErrUnsupported, err)
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return transientError{fmt.Errorf("%w: %w", errThrottled, err)}
+	case http.StatusRequestTimeout, http.StatusConflict:
 		return transientError{err}
 	}
 	if status >= http.StatusMultipleChoices && status < http.StatusInternalServerError {

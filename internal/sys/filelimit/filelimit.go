@@ -16,12 +16,16 @@ const (
 	minReserve = 640
 	// maxStoreFiles bounds the kernel's memory for the store's handles.
 	maxStoreFiles = 8192
+	// maxObjectStoreRequests bounds the threads that a hung mount blocks.
+	maxObjectStoreRequests = 512
 )
 
 // Budget is the number of descriptors that each user may keep open. The rest of the limit is reserved for the WAL,
 // for connections between nodes, and for files that are open during one call. Zero means the user's own limit.
 type Budget struct {
 	StoreFiles, GRPCConnections, HTTPConnections, KafkaConnections int
+	// ObjectStoreRequests each have a connection or a file. They are a part of the reserve.
+	ObjectStoreRequests int
 }
 
 // ReadBudget divides the RLIMIT_NOFILE of the process, which the Go runtime has raised to its hard limit.
@@ -40,7 +44,10 @@ func ReadBudget() (Budget, error) {
 func divideLimit(limit int) Budget {
 	reserve := max(limit/4, min(limit/8*5, minReserve))
 	eighth := (limit - reserve) / 8
-	return Budget{StoreFiles: min(3*eighth, maxStoreFiles), GRPCConnections: 4 * eighth, HTTPConnections: eighth}
+	return Budget{
+		StoreFiles: min(3*eighth, maxStoreFiles), GRPCConnections: 4 * eighth, HTTPConnections: eighth,
+		ObjectStoreRequests: min(reserve/8, maxObjectStoreRequests),
+	}
 }
 
 // GrowTable makes room in the process's descriptor table for the store's files. Linux otherwise doubles the table on

@@ -57,7 +57,9 @@ func OpenS3(t testing.TB, endpoint string, adjust func(*objectstore.Location, *o
 // OpenDirectory opens the store in directory.
 func OpenDirectory(t testing.TB, fileSystem vfs.FS, directory string, access objectstore.Access) objectstore.Store {
 	t.Helper()
-	store, err := objectstore.Open(objectstore.Location{Directory: directory}, objectstore.Options{Access: access, FileSystem: fileSystem})
+	store, err := objectstore.Open(objectstore.Location{Directory: directory}, objectstore.Options{
+		Access: access, FileSystem: fileSystem, AttemptTimeout: time.Minute,
+	})
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	return store
