@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Service struct {
 
 	// bucket is nil unless the last check of the store has passed.
 	bucket atomic.Pointer[bucket.Bucket]
+	// unprobedBucket is nil unless the store has passed all of that check but the probe's writes, which a full store fails.
+	unprobedBucket atomic.Pointer[bucket.Bucket]
 	// store is set once, and counts the requests.
 	store    atomic.Pointer[objectstore.Store]
 	isProbed bool
@@ -94,7 +97,7 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobKeys, tailInterval, s.newKeyUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobCatalog, tailInterval, s.newCatalogUploader()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobLease, tailInterval, s.newLeaseUploader()) })
-		jobs.Go(func() { s.repeatJob(ctx, jobCollection, tailInterval, s.newCollection()) })
+		jobs.Go(func() { s.repeatLocalJob(ctx, jobCollection, pollInterval, s.newCollection()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobTailAudit, tailInterval, s.newTailAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
@@ -161,14 +164,15 @@ func (s *Service) isCatalogLeader() bool {
 }
 
 // newCollection returns a job that deletes objects while the node leads the catalog.
-func (s *Service) newCollection() func(context.Context, *bucket.Bucket) error {
+func (s *Service) newCollection() func(context.Context, *node.Node) error {
 	objects := collector.New(s.stores.RestoreWindow, s.findFirstOffset)
 	var passTime time.Time
 	var err error
-	return func(ctx context.Context, target *bucket.Bucket) error {
+	return func(ctx context.Context, _ *node.Node) error {
+		target := cmp.Or(s.bucket.Load(), s.unprobedBucket.Load())
 		if !s.isCatalogLeader() {
 			objects, passTime, err = collector.New(s.stores.RestoreWindow, s.findFirstOffset), time.Time{}, nil
-		} else if time.Since(passTime) >= collector.Interval {
+		} else if target != nil && time.Since(passTime) >= collector.Interval {
 			passTime, err = time.Now(), objects.Collect(ctx, target, s.member.Catalog())
 			// A restore tells the histories of a copy by the time of the cluster's own last catalog object.
 			if errors.Is(err, collector.ErrReplaced) {
@@ -223,6 +227,8 @@ func (s *Service) watchStore(ctx context.Context) {
 
 // checkStore writes nothing to a store of another identity, or with another key.
 func (s *Service) checkStore(ctx context.Context) error {
+	var unprobed *bucket.Bucket
+	defer func() { s.unprobedBucket.Store(unprobed) }()
 	state := s.member.Catalog()
 	store, err := s.getStore(ctx, state)
 	if err != nil {
@@ -248,12 +254,15 @@ func (s *Service) checkStore(ctx context.Context) error {
 	}
 	if !s.isProbed {
 		if err := objectstore.Probe(ctx, store); err != nil {
+			if state.ObjectStore != "" && !errors.Is(err, objectstore.ErrUnsupported) {
+				unprobed = target
+			}
 			return err
 		}
 		s.isProbed = true
 	}
 	if state.ObjectStore == "" {
-		if err := s.beginBackup(ctx, target, identity.String()); err != nil {
+		if err := s.beginBackup(ctx, target, "", identity.String()); err != nil {
 			return err
 		}
 	}
@@ -279,8 +288,8 @@ func (s *Service) getStore(ctx context.Context, state *catalog.State) (objectsto
 	return *s.store.Load(), nil
 }
 
-// beginBackup records identity in the catalog, unless another node has.
-func (s *Service) beginBackup(ctx context.Context, target *bucket.Bucket, identity string) error {
+// beginBackup replaces formerIdentity in the catalog with identity, unless another node has.
+func (s *Service) beginBackup(ctx context.Context, target *bucket.Bucket, formerIdentity, identity string) error {
 	if err := target.PutMarker(ctx); err != nil {
 		return err
 	}
@@ -288,10 +297,10 @@ func (s *Service) beginBackup(ctx context.Context, target *bucket.Bucket, identi
 	defer cancel()
 	_, err := s.member.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
 		switch state.ObjectStore {
-		case "":
-			return catalog.Delta{ObjectStore: identity}, nil
 		case identity:
 			return catalog.Delta{}, nil
+		case formerIdentity:
+			return catalog.Delta{ObjectStore: identity}, nil
 		}
 		return catalog.Delta{}, s.newWrongStoreError("the identity "+identity, state)
 	})
@@ -299,7 +308,8 @@ func (s *Service) beginBackup(ctx context.Context, target *bucket.Bucket, identi
 }
 
 func (s *Service) newWrongStoreError(actual string, state *catalog.State) error {
-	return fmt.Errorf("%w: %s has %s, and the cluster's backup is in the store with the identity %s",
+	return fmt.Errorf("%w: %s has %s, and the cluster's backup is in the store with the identity %s; "+
+		"if the URL is right and the store has lost objects, see 'weir backup init --help'",
 		objectstore.ErrWrongStore, s.stores.URL, actual, state.ObjectStore)
 }
 

@@ -64,7 +64,7 @@ var expectedAccess = map[string][]string{
 	"SetFaults":      clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
 	"ReadArchive": clusterAdmins, "DeleteArchive": clusterAdmins,
 	"GetBackupStatus": monitors, "VerifyBackup": clusterAdmins, "Restore": clusterAdmins, "UndeleteLog": clusterAdmins,
-	"DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,
+	"InitBackup": clusterAdmins, "DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,
 	"CreateToken": clusterAdmins, "ListTokens": clusterAdmins, "RevokeToken": clusterAdmins,
 	"ListAuditEvents": clusterAdmins, "GetUsage": monitors,
 

@@ -5634,7 +5634,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\x96\x14\n" +
+	"\fRIGHT_CURSOR\x10\x052\xdd\x14\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -5658,7 +5658,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x16.weir.v1.VerifyRequest\x1a\x17.weir.v1.VerifyResponse\x12N\n" +
 	"\rComputeHashes\x12\x1d.weir.v1.ComputeHashesRequest\x1a\x1e.weir.v1.ComputeHashesResponse\x12T\n" +
 	"\x0fGetBackupStatus\x12\x1f.weir.v1.GetBackupStatusRequest\x1a .weir.v1.GetBackupStatusResponse\x12K\n" +
-	"\fVerifyBackup\x12\x1c.weir.v1.VerifyBackupRequest\x1a\x1d.weir.v1.VerifyBackupResponse\x12Q\n" +
+	"\fVerifyBackup\x12\x1c.weir.v1.VerifyBackupRequest\x1a\x1d.weir.v1.VerifyBackupResponse\x12E\n" +
+	"\n" +
+	"InitBackup\x12\x1a.weir.v1.InitBackupRequest\x1a\x1b.weir.v1.InitBackupResponse\x12Q\n" +
 	"\x0eRequestUploads\x12\x1e.weir.v1.RequestUploadsRequest\x1a\x1f.weir.v1.RequestUploadsResponse\x12<\n" +
 	"\aRestore\x12\x17.weir.v1.RestoreRequest\x1a\x18.weir.v1.RestoreResponse\x12H\n" +
 	"\vUndeleteLog\x12\x1b.weir.v1.UndeleteLogRequest\x1a\x1c.weir.v1.UndeleteLogResponse\x12B\n" +
@@ -5771,17 +5773,19 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*GetUsageRequest)(nil),          // 78: weir.v1.GetUsageRequest
 	(*GetBackupStatusRequest)(nil),   // 79: weir.v1.GetBackupStatusRequest
 	(*VerifyBackupRequest)(nil),      // 80: weir.v1.VerifyBackupRequest
-	(*RequestUploadsRequest)(nil),    // 81: weir.v1.RequestUploadsRequest
-	(*RestoreRequest)(nil),           // 82: weir.v1.RestoreRequest
-	(*UndeleteLogRequest)(nil),       // 83: weir.v1.UndeleteLogRequest
-	(*ListAuditEventsRequest)(nil),   // 84: weir.v1.ListAuditEventsRequest
-	(*GetUsageResponse)(nil),         // 85: weir.v1.GetUsageResponse
-	(*GetBackupStatusResponse)(nil),  // 86: weir.v1.GetBackupStatusResponse
-	(*VerifyBackupResponse)(nil),     // 87: weir.v1.VerifyBackupResponse
-	(*RequestUploadsResponse)(nil),   // 88: weir.v1.RequestUploadsResponse
-	(*RestoreResponse)(nil),          // 89: weir.v1.RestoreResponse
-	(*UndeleteLogResponse)(nil),      // 90: weir.v1.UndeleteLogResponse
-	(*ListAuditEventsResponse)(nil),  // 91: weir.v1.ListAuditEventsResponse
+	(*InitBackupRequest)(nil),        // 81: weir.v1.InitBackupRequest
+	(*RequestUploadsRequest)(nil),    // 82: weir.v1.RequestUploadsRequest
+	(*RestoreRequest)(nil),           // 83: weir.v1.RestoreRequest
+	(*UndeleteLogRequest)(nil),       // 84: weir.v1.UndeleteLogRequest
+	(*ListAuditEventsRequest)(nil),   // 85: weir.v1.ListAuditEventsRequest
+	(*GetUsageResponse)(nil),         // 86: weir.v1.GetUsageResponse
+	(*GetBackupStatusResponse)(nil),  // 87: weir.v1.GetBackupStatusResponse
+	(*VerifyBackupResponse)(nil),     // 88: weir.v1.VerifyBackupResponse
+	(*InitBackupResponse)(nil),       // 89: weir.v1.InitBackupResponse
+	(*RequestUploadsResponse)(nil),   // 90: weir.v1.RequestUploadsResponse
+	(*RestoreResponse)(nil),          // 91: weir.v1.RestoreResponse
+	(*UndeleteLogResponse)(nil),      // 92: weir.v1.UndeleteLogResponse
+	(*ListAuditEventsResponse)(nil),  // 93: weir.v1.ListAuditEventsResponse
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	72, // 0: weir.v1.LogSettings.kafka_config:type_name -> weir.v1.LogSettings.KafkaConfigEntry
@@ -5839,54 +5843,56 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	47, // 52: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
 	79, // 53: weir.v1.AdminService.GetBackupStatus:input_type -> weir.v1.GetBackupStatusRequest
 	80, // 54: weir.v1.AdminService.VerifyBackup:input_type -> weir.v1.VerifyBackupRequest
-	81, // 55: weir.v1.AdminService.RequestUploads:input_type -> weir.v1.RequestUploadsRequest
-	82, // 56: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
-	83, // 57: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
-	50, // 58: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	52, // 59: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	54, // 60: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	56, // 61: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	58, // 62: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	60, // 63: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	62, // 64: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	66, // 65: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	68, // 66: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	70, // 67: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	84, // 68: weir.v1.AdminService.ListAuditEvents:input_type -> weir.v1.ListAuditEventsRequest
-	11, // 69: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	13, // 70: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	15, // 71: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	17, // 72: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	19, // 73: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	21, // 74: weir.v1.AdminService.TrimLog:output_type -> weir.v1.TrimLogResponse
-	23, // 75: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	25, // 76: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	27, // 77: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	32, // 78: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	34, // 79: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	38, // 80: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	40, // 81: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	85, // 82: weir.v1.AdminService.GetUsage:output_type -> weir.v1.GetUsageResponse
-	43, // 83: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	48, // 84: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	86, // 85: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
-	87, // 86: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
-	88, // 87: weir.v1.AdminService.RequestUploads:output_type -> weir.v1.RequestUploadsResponse
-	89, // 88: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
-	90, // 89: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
-	51, // 90: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	53, // 91: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	55, // 92: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	57, // 93: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	59, // 94: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	61, // 95: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	63, // 96: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	67, // 97: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	69, // 98: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	71, // 99: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	91, // 100: weir.v1.AdminService.ListAuditEvents:output_type -> weir.v1.ListAuditEventsResponse
-	69, // [69:101] is the sub-list for method output_type
-	37, // [37:69] is the sub-list for method input_type
+	81, // 55: weir.v1.AdminService.InitBackup:input_type -> weir.v1.InitBackupRequest
+	82, // 56: weir.v1.AdminService.RequestUploads:input_type -> weir.v1.RequestUploadsRequest
+	83, // 57: weir.v1.AdminService.Restore:input_type -> weir.v1.RestoreRequest
+	84, // 58: weir.v1.AdminService.UndeleteLog:input_type -> weir.v1.UndeleteLogRequest
+	50, // 59: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	52, // 60: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	54, // 61: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	56, // 62: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	58, // 63: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	60, // 64: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	62, // 65: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	66, // 66: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	68, // 67: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	70, // 68: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	85, // 69: weir.v1.AdminService.ListAuditEvents:input_type -> weir.v1.ListAuditEventsRequest
+	11, // 70: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	13, // 71: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	15, // 72: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	17, // 73: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	19, // 74: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	21, // 75: weir.v1.AdminService.TrimLog:output_type -> weir.v1.TrimLogResponse
+	23, // 76: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	25, // 77: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	27, // 78: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	32, // 79: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	34, // 80: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	38, // 81: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	40, // 82: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	86, // 83: weir.v1.AdminService.GetUsage:output_type -> weir.v1.GetUsageResponse
+	43, // 84: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	48, // 85: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	87, // 86: weir.v1.AdminService.GetBackupStatus:output_type -> weir.v1.GetBackupStatusResponse
+	88, // 87: weir.v1.AdminService.VerifyBackup:output_type -> weir.v1.VerifyBackupResponse
+	89, // 88: weir.v1.AdminService.InitBackup:output_type -> weir.v1.InitBackupResponse
+	90, // 89: weir.v1.AdminService.RequestUploads:output_type -> weir.v1.RequestUploadsResponse
+	91, // 90: weir.v1.AdminService.Restore:output_type -> weir.v1.RestoreResponse
+	92, // 91: weir.v1.AdminService.UndeleteLog:output_type -> weir.v1.UndeleteLogResponse
+	51, // 92: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	53, // 93: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	55, // 94: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	57, // 95: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	59, // 96: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	61, // 97: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	63, // 98: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	67, // 99: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	69, // 100: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	71, // 101: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	93, // 102: weir.v1.AdminService.ListAuditEvents:output_type -> weir.v1.ListAuditEventsResponse
+	70, // [70:103] is the sub-list for method output_type
+	37, // [37:70] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name

@@ -37,6 +37,7 @@ const (
 	AdminService_ComputeHashes_FullMethodName    = "/weir.v1.AdminService/ComputeHashes"
 	AdminService_GetBackupStatus_FullMethodName  = "/weir.v1.AdminService/GetBackupStatus"
 	AdminService_VerifyBackup_FullMethodName     = "/weir.v1.AdminService/VerifyBackup"
+	AdminService_InitBackup_FullMethodName       = "/weir.v1.AdminService/InitBackup"
 	AdminService_RequestUploads_FullMethodName   = "/weir.v1.AdminService/RequestUploads"
 	AdminService_Restore_FullMethodName          = "/weir.v1.AdminService/Restore"
 	AdminService_UndeleteLog_FullMethodName      = "/weir.v1.AdminService/UndeleteLog"
@@ -98,6 +99,9 @@ type AdminServiceClient interface {
 	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*GetBackupStatusResponse, error)
 	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
 	VerifyBackup(ctx context.Context, in *VerifyBackupRequest, opts ...grpc.CallOption) (*VerifyBackupResponse, error)
+	// InitBackup makes the called node's object store the cluster's again after it has lost its identity or all objects. The nodes then
+	// upload what it lacks. It refuses the store of another cluster.
+	InitBackup(ctx context.Context, in *InitBackupRequest, opts ...grpc.CallOption) (*InitBackupResponse, error)
 	// RequestUploads makes the called node put the recent records of logs into segment objects soon. The nodes call it on each other.
 	RequestUploads(ctx context.Context, in *RequestUploadsRequest, opts ...grpc.CallOption) (*RequestUploadsResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
@@ -317,6 +321,16 @@ func (c *adminServiceClient) VerifyBackup(ctx context.Context, in *VerifyBackupR
 	return out, nil
 }
 
+func (c *adminServiceClient) InitBackup(ctx context.Context, in *InitBackupRequest, opts ...grpc.CallOption) (*InitBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InitBackupResponse)
+	err := c.cc.Invoke(ctx, AdminService_InitBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) RequestUploads(ctx context.Context, in *RequestUploadsRequest, opts ...grpc.CallOption) (*RequestUploadsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RequestUploadsResponse)
@@ -502,6 +516,9 @@ type AdminServiceServer interface {
 	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*GetBackupStatusResponse, error)
 	// VerifyBackup reads the cluster's backup, and checks that the objects alone can restore every log.
 	VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error)
+	// InitBackup makes the called node's object store the cluster's again after it has lost its identity or all objects. The nodes then
+	// upload what it lacks. It refuses the store of another cluster.
+	InitBackup(context.Context, *InitBackupRequest) (*InitBackupResponse, error)
 	// RequestUploads makes the called node put the recent records of logs into segment objects soon. The nodes call it on each other.
 	RequestUploads(context.Context, *RequestUploadsRequest) (*RequestUploadsResponse, error)
 	// Restore creates logs from a backup, and returns once they take appends. A repeated call continues an interrupted one.
@@ -594,6 +611,9 @@ func (UnimplementedAdminServiceServer) GetBackupStatus(context.Context, *GetBack
 }
 func (UnimplementedAdminServiceServer) VerifyBackup(context.Context, *VerifyBackupRequest) (*VerifyBackupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VerifyBackup not implemented")
+}
+func (UnimplementedAdminServiceServer) InitBackup(context.Context, *InitBackupRequest) (*InitBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InitBackup not implemented")
 }
 func (UnimplementedAdminServiceServer) RequestUploads(context.Context, *RequestUploadsRequest) (*RequestUploadsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RequestUploads not implemented")
@@ -982,6 +1002,24 @@ func _AdminService_VerifyBackup_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_InitBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InitBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).InitBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_InitBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).InitBackup(ctx, req.(*InitBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_RequestUploads_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RequestUploadsRequest)
 	if err := dec(in); err != nil {
@@ -1312,6 +1350,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VerifyBackup",
 			Handler:    _AdminService_VerifyBackup_Handler,
+		},
+		{
+			MethodName: "InitBackup",
+			Handler:    _AdminService_InitBackup_Handler,
 		},
 		{
 			MethodName: "RequestUploads",

@@ -445,6 +445,96 @@ func (*RequestUploadsResponse) Descriptor() ([]byte, []int) {
 	return file_weir_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
+type InitBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitBackupRequest) Reset() {
+	*x = InitBackupRequest{}
+	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitBackupRequest) ProtoMessage() {}
+
+func (x *InitBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitBackupRequest.ProtoReflect.Descriptor instead.
+func (*InitBackupRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+type InitBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The URL of the store.
+	ObjectStore string `protobuf:"bytes,1,opt,name=object_store,json=objectStore,proto3" json:"object_store,omitempty"`
+	// True if the store had nothing that proves it to be the former one, and so has begun a new backup.
+	IsNew         bool `protobuf:"varint,2,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitBackupResponse) Reset() {
+	*x = InitBackupResponse{}
+	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitBackupResponse) ProtoMessage() {}
+
+func (x *InitBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitBackupResponse.ProtoReflect.Descriptor instead.
+func (*InitBackupResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InitBackupResponse) GetObjectStore() string {
+	if x != nil {
+		return x.ObjectStore
+	}
+	return ""
+}
+
+func (x *InitBackupResponse) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
 type VerifyBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -453,7 +543,7 @@ type VerifyBackupRequest struct {
 
 func (x *VerifyBackupRequest) Reset() {
 	*x = VerifyBackupRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	mi := &file_weir_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +555,7 @@ func (x *VerifyBackupRequest) String() string {
 func (*VerifyBackupRequest) ProtoMessage() {}
 
 func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[5]
+	mi := &file_weir_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +568,7 @@ func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBackupRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 type VerifyBackupResponse struct {
@@ -495,7 +585,7 @@ type VerifyBackupResponse struct {
 
 func (x *VerifyBackupResponse) Reset() {
 	*x = VerifyBackupResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +597,7 @@ func (x *VerifyBackupResponse) String() string {
 func (*VerifyBackupResponse) ProtoMessage() {}
 
 func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[6]
+	mi := &file_weir_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +610,7 @@ func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBackupResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VerifyBackupResponse) GetCheckedCount() uint32 {
@@ -565,7 +655,7 @@ type BackupLog struct {
 
 func (x *BackupLog) Reset() {
 	*x = BackupLog{}
-	mi := &file_weir_v1_backup_proto_msgTypes[7]
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +667,7 @@ func (x *BackupLog) String() string {
 func (*BackupLog) ProtoMessage() {}
 
 func (x *BackupLog) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[7]
+	mi := &file_weir_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +680,7 @@ func (x *BackupLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLog.ProtoReflect.Descriptor instead.
 func (*BackupLog) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupLog) GetName() string {
@@ -643,7 +733,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	mi := &file_weir_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +745,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[8]
+	mi := &file_weir_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +758,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreRequest) GetObjectStore() string {
@@ -741,7 +831,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	mi := &file_weir_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +843,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[9]
+	mi := &file_weir_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +856,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreResponse) GetClusterId() string {
@@ -838,7 +928,7 @@ type UndeleteLogRequest struct {
 
 func (x *UndeleteLogRequest) Reset() {
 	*x = UndeleteLogRequest{}
-	mi := &file_weir_v1_backup_proto_msgTypes[10]
+	mi := &file_weir_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +940,7 @@ func (x *UndeleteLogRequest) String() string {
 func (*UndeleteLogRequest) ProtoMessage() {}
 
 func (x *UndeleteLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[10]
+	mi := &file_weir_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +953,7 @@ func (x *UndeleteLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteLogRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteLogRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UndeleteLogRequest) GetName() string {
@@ -902,7 +992,7 @@ type UndeleteLogResponse struct {
 
 func (x *UndeleteLogResponse) Reset() {
 	*x = UndeleteLogResponse{}
-	mi := &file_weir_v1_backup_proto_msgTypes[11]
+	mi := &file_weir_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1004,7 @@ func (x *UndeleteLogResponse) String() string {
 func (*UndeleteLogResponse) ProtoMessage() {}
 
 func (x *UndeleteLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_backup_proto_msgTypes[11]
+	mi := &file_weir_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1017,7 @@ func (x *UndeleteLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteLogResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteLogResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_weir_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UndeleteLogResponse) GetLog() *BackupLog {
@@ -1001,7 +1091,11 @@ const file_weir_v1_backup_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREASON_EVICTION\x10\x01\x12\x11\n" +
 	"\rREASON_REPAIR\x10\x02\"\x18\n" +
-	"\x16RequestUploadsResponse\"\x15\n" +
+	"\x16RequestUploadsResponse\"\x13\n" +
+	"\x11InitBackupRequest\"N\n" +
+	"\x12InitBackupResponse\x12!\n" +
+	"\fobject_store\x18\x01 \x01(\tR\vobjectStore\x12\x15\n" +
+	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x15\n" +
 	"\x13VerifyBackupRequest\"\xb5\x01\n" +
 	"\x14VerifyBackupResponse\x12#\n" +
 	"\rchecked_count\x18\x01 \x01(\rR\fcheckedCount\x12#\n" +
@@ -1059,7 +1153,7 @@ func file_weir_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_weir_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_weir_v1_backup_proto_goTypes = []any{
 	(RequestUploadsRequest_Reason)(0), // 0: weir.v1.RequestUploadsRequest.Reason
 	(*GetBackupStatusRequest)(nil),    // 1: weir.v1.GetBackupStatusRequest
@@ -1067,25 +1161,27 @@ var file_weir_v1_backup_proto_goTypes = []any{
 	(*NodeBackupStatus)(nil),          // 3: weir.v1.NodeBackupStatus
 	(*RequestUploadsRequest)(nil),     // 4: weir.v1.RequestUploadsRequest
 	(*RequestUploadsResponse)(nil),    // 5: weir.v1.RequestUploadsResponse
-	(*VerifyBackupRequest)(nil),       // 6: weir.v1.VerifyBackupRequest
-	(*VerifyBackupResponse)(nil),      // 7: weir.v1.VerifyBackupResponse
-	(*BackupLog)(nil),                 // 8: weir.v1.BackupLog
-	(*RestoreRequest)(nil),            // 9: weir.v1.RestoreRequest
-	(*RestoreResponse)(nil),           // 10: weir.v1.RestoreResponse
-	(*UndeleteLogRequest)(nil),        // 11: weir.v1.UndeleteLogRequest
-	(*UndeleteLogResponse)(nil),       // 12: weir.v1.UndeleteLogResponse
+	(*InitBackupRequest)(nil),         // 6: weir.v1.InitBackupRequest
+	(*InitBackupResponse)(nil),        // 7: weir.v1.InitBackupResponse
+	(*VerifyBackupRequest)(nil),       // 8: weir.v1.VerifyBackupRequest
+	(*VerifyBackupResponse)(nil),      // 9: weir.v1.VerifyBackupResponse
+	(*BackupLog)(nil),                 // 10: weir.v1.BackupLog
+	(*RestoreRequest)(nil),            // 11: weir.v1.RestoreRequest
+	(*RestoreResponse)(nil),           // 12: weir.v1.RestoreResponse
+	(*UndeleteLogRequest)(nil),        // 13: weir.v1.UndeleteLogRequest
+	(*UndeleteLogResponse)(nil),       // 14: weir.v1.UndeleteLogResponse
 }
 var file_weir_v1_backup_proto_depIdxs = []int32{
-	3, // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
-	0, // 1: weir.v1.RequestUploadsRequest.reason:type_name -> weir.v1.RequestUploadsRequest.Reason
-	8, // 2: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
-	8, // 3: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
-	8, // 4: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: weir.v1.GetBackupStatusResponse.nodes:type_name -> weir.v1.NodeBackupStatus
+	0,  // 1: weir.v1.RequestUploadsRequest.reason:type_name -> weir.v1.RequestUploadsRequest.Reason
+	10, // 2: weir.v1.VerifyBackupResponse.failures:type_name -> weir.v1.BackupLog
+	10, // 3: weir.v1.RestoreResponse.logs:type_name -> weir.v1.BackupLog
+	10, // 4: weir.v1.UndeleteLogResponse.log:type_name -> weir.v1.BackupLog
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_backup_proto_init() }
@@ -1099,7 +1195,7 @@ func file_weir_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_backup_proto_rawDesc), len(file_weir_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

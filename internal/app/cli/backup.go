@@ -17,7 +17,33 @@ const backupTimeout = 24 * time.Hour
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	return newGroupCommand("backup", "Check the cluster's backup in its object store",
-		newBackupStatusCommand(options), newBackupVerifyCommand(options))
+		newBackupStatusCommand(options), newBackupVerifyCommand(options), newBackupInitCommand(options))
+}
+
+func newBackupInitCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use: "init --yes", Short: "Resume the backup in a store that has lost its identity or all objects", Args: cobra.NoArgs,
+		Long: "Make the store at the nodes' --object-store the cluster's again, and upload what it lacks. First make sure that the URL\n" +
+			"is right and that a directory is mounted: an empty store replaces the former one, with its deleted logs and the records\n" +
+			"that every replica has evicted. The store of another cluster is refused.",
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm that the URL is right, and that the objects are lost")
+	return options.setAdminAction(command, time.Minute, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+		if !*isConfirmed {
+			return errors.New("an empty store would replace the cluster's backup; check the URL and the mount, and add --yes")
+		}
+		response, err := admin.InitBackup(ctx, &weirv1.InitBackupRequest{})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, response, func(text *textOutput) {
+			action := "resumed the backup"
+			if response.IsNew {
+				action = "began a new backup"
+			}
+			text.addLine("%s in %s; it is complete once 'weir backup verify' succeeds", action, response.ObjectStore)
+		})
+	})
 }
 
 func newBackupStatusCommand(options *globalOptions) *cobra.Command {

@@ -35,6 +35,8 @@ type Collector struct {
 	deletedEntries map[string]*catalog.Log
 	// expiryTime is the store's time at the last search for expired records.
 	expiryTime time.Time
+	// clock is used while the store takes no write.
+	clock storeClock
 }
 
 // New returns a Collector that knows nothing.
@@ -59,6 +61,9 @@ type pass struct {
 // Collect makes one pass over target, which is the backup of the cluster with the catalog current.
 func (c *Collector) Collect(ctx context.Context, target *bucket.Bucket, current *catalog.State) error {
 	now, err := target.ReadStoreTime(ctx)
+	if err != nil {
+		now, err = c.clock.estimateTime(ctx, target, c.restoreWindow, err)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@
 //   - An object is deleted only on the evidence of another one that the store has shown. An error or an absence never permits a
 //     deletion. So two collectors at a time are harmless.
 //   - Records are deleted only for a catalog that every node with a lease has reached, and a history only for the present one.
-//   - Ages are by the clock of the store alone. No clock decides about a record that its log retains.
+//   - Ages are by the clock of the store, or by a lower bound of it while the store takes no write. No clock decides about a record that its log retains.
 //
 // One goroutine owns a Collector.
 package collector

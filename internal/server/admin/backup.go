@@ -25,12 +25,9 @@ const (
 
 // VerifyBackup checks that the objects alone restore each log with the records that were committed when the call began.
 func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupRequest) (*weirv1.VerifyBackupResponse, error) {
-	state, err := s.cluster.SyncCatalog(ctx)
-	if err == nil && (state.ObjectStore == "" || s.Backup.URL() == "") {
-		err = fmt.Errorf("%w: node %s has no backup; 'weir backup status' shows the cause", catalog.ErrPrecondition, s.cluster.Name())
-	}
+	state, err := s.syncBackupCatalog(ctx)
 	if err != nil {
-		return nil, cluster.ConvertError(err)
+		return nil, err
 	}
 	expectedEnds := s.waitForUploads(ctx, state)
 	request := restore.Request{StoreURL: s.Backup.URL(), ClusterID: state.ClusterID}
@@ -77,6 +74,18 @@ func (s *Service) VerifyBackup(ctx context.Context, _ *weirv1.VerifyBackupReques
 		s.Backup.RequestRepair(ctx, failedLogs)
 	}
 	return response, nil
+}
+
+// syncBackupCatalog returns the present catalog. It fails unless the cluster has a backup, and the node a store.
+func (s *Service) syncBackupCatalog(ctx context.Context) (*catalog.State, error) {
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err == nil && (state.ObjectStore == "" || s.Backup.URL() == "") {
+		err = fmt.Errorf("%w: node %s has no backup; 'weir backup status' shows the cause", catalog.ErrPrecondition, s.cluster.Name())
+	}
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	return state, nil
 }
 
 // expectedEnd is what the leader of a log has reported to a verification.

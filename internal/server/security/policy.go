@@ -76,6 +76,7 @@ var methodRules = map[string]rule{
 
 	weirv1.AdminService_GetBackupStatus_FullMethodName: requireMonitor,
 	weirv1.AdminService_VerifyBackup_FullMethodName:    requireAdmin,
+	weirv1.AdminService_InitBackup_FullMethodName:      requireAdmin,
 	weirv1.AdminService_RequestUploads_FullMethodName:  requireAdmin,
 	weirv1.AdminService_UndeleteLog_FullMethodName:     requireAdmin,
 	weirv1.AdminService_Restore_FullMethodName:         requireAdmin,

@@ -3,6 +3,7 @@ package objectstore
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -72,6 +73,15 @@ func CreateIdentity(ctx context.Context, store Store) (Identity, error) {
 		return Identity{}, err
 	}
 	return identity, nil
+}
+
+// RestoreIdentity gives store, which has lost its identity, the one whose String is text.
+func RestoreIdentity(ctx context.Context, store Store, text string) error {
+	decoded, err := hex.DecodeString(text)
+	if err != nil || len(decoded) != len(Identity{}) {
+		return fmt.Errorf("%w: identity=%q must have %d hexadecimal bytes", ErrInvalidArgument, text, len(Identity{}))
+	}
+	return putText(ctx, store, IdentityName, encodeIdentity(Identity(decoded)))
 }
 
 func putText(ctx context.Context, store Store, name, text string) error {
