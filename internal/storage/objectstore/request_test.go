@@ -88,7 +88,9 @@ func TestSlowLinkFailsNoRequest(t *testing.T) {
 		bucket.options.MaxRequests = 1
 		store, content := bucket.openStore(t, objectstore.ReadWrite), storetest.GenerateBytes(1, 1<<20)
 		bucket.network.SetLinks([]string{"client"}, []string{firstHost}, network.Conditions{BytesPerSecond: 20 << 10})
-		runConcurrently(2, func(index int) { assert.NoError(t, store.Put(t.Context(), fmt.Sprint(index), storetest.NewContent(content))) })
+		runConcurrently(2, func(index int) {
+			assert.NoError(t, store.Put(t.Context(), fmt.Sprint(index), storetest.NewContent(content)))
+		})
 		require.Equal(t, content, storetest.ReadObject(t, store, "0"))
 		require.Zero(t, store.Counts().FailedRequests)
 	})
@@ -98,7 +100,9 @@ func TestDeadAddressCostsOneAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := startVirtualBucket(t, storetest.Forward)
 		store := bucket.openStore(t, objectstore.ReadWrite)
-		runConcurrently(10, func(index int) { assert.NoError(t, store.Put(t.Context(), fmt.Sprint(index), storetest.NewContent("content"))) })
+		runConcurrently(10, func(index int) {
+			assert.NoError(t, store.Put(t.Context(), fmt.Sprint(index), storetest.NewContent("content")))
+		})
 		bucket.network.SetLinks([]string{"client"}, []string{firstHost}, network.Conditions{IsDropping: true})
 		require.NoError(t, store.Put(t.Context(), "a", storetest.NewContent("content")))
 		require.EqualValues(t, 1, store.Counts().FailedRequests)
