@@ -53,7 +53,9 @@ type Service struct {
 	isCatchingUp atomic.Bool
 	// repairRequests is the set of the logs whose objects the audit must all read next.
 	repairRequests sync.Map
-	ownTails       ownTailQueue
+	// tailRepairs is the set of the logs that need repeatTails.
+	tailRepairs sync.Map
+	ownTails    ownTailQueue
 	// segmentRequests wakes the goroutines that upload segment objects.
 	segmentRequests chan struct{}
 	failures        failureTable

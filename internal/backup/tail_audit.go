@@ -81,7 +81,7 @@ type tailAuditor struct {
 	hasLostTail bool
 }
 
-// newTailAudit returns a job that replaces a lost or damaged tail object by a segment object of each log that may have had a range in it.
+// newTailAudit returns a job that replaces a lost or damaged tail object for each log that may have had a range in it.
 func (s *Service) newTailAudit() func(context.Context, *bucket.Bucket) error {
 	return (&tailAuditor{Service: s, listTime: time.Now()}).auditTails
 }
@@ -93,14 +93,14 @@ func (a *tailAuditor) auditTails(ctx context.Context, target *bucket.Bucket) err
 		a.listTime = time.Now()
 		a.listTails(ctx, target)
 	}
-	if !a.hasLostTail {
-		return nil
-	} else if err := a.checkIdentity(ctx); err != nil {
-		return err
+	if a.hasLostTail {
+		if err := a.checkIdentity(ctx); err != nil {
+			return err
+		}
+		a.hasLostTail = false
+		a.replaceTails(a.progress.listLogs())
 	}
-	a.hasLostTail = false
-	a.replaceTails(a.progress.listLogs())
-	return nil
+	return a.repeatRequestedTails(ctx, target)
 }
 
 // readNewTails ends at a failure of the store, which the other jobs report.
@@ -155,18 +155,4 @@ func (a *tailAuditor) recordLoss(name string, err error) {
 		a.logger.Warn("uploading recent records again, because a tail object is lost or damaged", "object", name, "error", err)
 	}
 	a.hasLostTail = true
-}
-
-// replaceTails requests segment objects for what the led ones of logs have only in tail objects.
-func (s *Service) replaceTails(logs []ids.LogID) {
-	for _, log := range logs {
-		s.progress.updateProgress(log, s.progress.getProgress(log).history, func(p *logProgress) {
-			if p.uploads.HasUncoveredTail() && p.requestedIndex < p.uploads.Tail.Index {
-				s.tiering.replacedBytes.Add(p.uploads.Tail.Byte - p.uploads.Segment.Byte)
-				p.requestedIndex = p.uploads.Tail.Index
-			}
-			p.tailEnd, p.detached = sequencer.UploadMark{}, nil
-		})
-	}
-	s.requestSegments()
 }

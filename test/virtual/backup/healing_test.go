@@ -66,3 +66,26 @@ func TestLostKeyObjectIsUploadedAgain(t *testing.T) {
 		require.Empty(t, verification.Failures)
 	})
 }
+
+func TestLostTailIsReplacedWhileTheHistoryIsCopied(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		injectFault(c, "/segments/", rejectWrites)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "restored"})
+		time.Sleep(maxLoss)
+		formerTails := selectObjects(c, "/tails/")
+		appendValues(t, c, "restored", 10, 20, 100)
+		time.Sleep(maxLoss)
+		for key := range selectObjects(c, "/tails/") {
+			if formerTails[key] == nil {
+				c.ObjectStore.SetObject(key, nil)
+			}
+		}
+		appendValues(t, c, "restored", 20, 30, 100)
+		time.Sleep(time.Minute)
+		restore(t, c, &weirv1.RestoreRequest{Log: "restored", NewName: "copy"})
+		require.Len(t, readValues(t, c, "copy"), 30)
+	})
+}
