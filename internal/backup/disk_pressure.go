@@ -8,12 +8,19 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+)
+
+// For pressureDuration after it has had to seal a segment, a node checks its disk and evicts every pressureInterval.
+const (
+	pressureInterval = time.Second
+	pressureDuration = time.Minute
 )
 
 // unevictableLog has the size of a replica's frames from the first segment on that segment objects do not cover.
@@ -65,18 +72,33 @@ func countExcessLogs(logs []unevictableLog, limitBytes, maxLogBytes uint64) (cou
 	return count
 }
 
-// relieveDisk asks the leaders of the selected logs to seal and upload them. The next call repeats the requests that have failed.
-func (s *Service) relieveDisk(ctx context.Context, _ *bucket.Bucket) error {
-	local := s.member.Node()
-	if local == nil {
+// diskReliever is the state of one goroutine, which calls relieveDisk every pressureInterval.
+type diskReliever struct {
+	*Service
+	// checkTime is that of the last check, and pressureTime that of the last one which has selected a log.
+	checkTime, pressureTime time.Time
+}
+
+// relieveDisk asks the leaders of the selected logs to seal and upload them. The next check repeats the requests that have failed.
+func (r *diskReliever) relieveDisk(ctx context.Context, _ *bucket.Bucket) error {
+	local, isUnderPressure := r.member.Node(), time.Since(r.pressureTime) < pressureDuration
+	if local == nil || (!isUnderPressure && time.Since(r.checkTime) < tailInterval) {
 		return nil
 	}
+	r.checkTime = time.Now()
 	logsByNode := map[ids.NodeID][]uint64{}
-	for _, selected := range s.tiering.policy.selectLogsToSeal(s.listUnevictableLogs(local), local.GetDiskFreeBytes()) {
+	for _, selected := range r.tiering.policy.selectLogsToSeal(r.listUnevictableLogs(local), local.GetDiskFreeBytes()) {
+		r.pressureTime = r.checkTime
 		if leader := local.Leader(selected.log); leader != 0 {
 			logsByNode[leader] = append(logsByNode[leader], uint64(selected.log))
 		}
 	}
-	s.sendUploadRequests(ctx, logsByNode, weirv1.RequestUploadsRequest_REASON_EVICTION)
+	r.sendUploadRequests(ctx, logsByNode, weirv1.RequestUploadsRequest_REASON_EVICTION)
+	if isUnderPressure {
+		select {
+		case r.evictionRequests <- struct{}{}:
+		default:
+		}
+	}
 	return nil
 }

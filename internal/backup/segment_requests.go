@@ -80,5 +80,6 @@ func (s *Service) sealForEviction(ctx context.Context, log ids.LogID) {
 	if local.InspectReplica(ctx, log, false, func(r *replica.Replica) { indexes <- r.SealSegment() }) == nil {
 		index := <-indexes
 		s.progress.updateProgress(log, progress.history, func(p *logProgress) { p.requestedIndex = max(p.requestedIndex, index) })
+		s.tiering.tailRequests.scheduleRound() // Its capture shows that the seal is applied.
 	}
 }

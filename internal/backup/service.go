@@ -49,6 +49,8 @@ type Service struct {
 	progress progressTable
 	tiering  *Tiering
 	memory   objectMemory
+	// evictionRequests starts the next eviction early.
+	evictionRequests chan struct{}
 	// isCatchingUp means that the last round of tail objects has had frames to read from the disk.
 	isCatchingUp atomic.Bool
 	// repairRequests is the set of the logs whose objects the audit must all read next.
@@ -76,7 +78,7 @@ func New(member *cluster.Cluster, stores *StoreOpener, memoryLimit int64, logger
 		member: member, stores: stores, logger: logger, budgetBytes: budget.Backup.ComputeBytes(memoryLimit),
 		progress: progressTable{logs: map[ids.LogID]*logProgress{}}, segmentRequests: make(chan struct{}, segmentWorkerCount),
 		memory:   newObjectMemory(budget.Backup.ComputeBytes(memoryLimit)),
-		failures: failureTable{logger: logger}, origins: newOriginTable(),
+		failures: failureTable{logger: logger}, origins: newOriginTable(), evictionRequests: make(chan struct{}, 1),
 	}
 }
 
@@ -104,9 +106,9 @@ func (s *Service) Run(ctx context.Context) {
 		jobs.Go(func() { s.repeatJob(ctx, jobAudit, tailInterval, s.newAudit()) })
 		jobs.Go(func() { s.repeatJob(ctx, jobRepair, tailInterval, s.loadTailRanges) })
 		jobs.Go(func() { s.repeatJob(ctx, jobArchives, tailInterval, s.fillArchives) })
-		jobs.Go(func() { s.repeatJob(ctx, jobEviction, tailInterval, s.evictHistory) })
+		jobs.Go(func() { s.repeatJobOnRequest(ctx, jobEviction, tailInterval, s.evictionRequests, s.evictHistory) })
 		jobs.Go(func() { s.repeatJob(ctx, jobEvictedAudit, tailInterval, s.newEvictedAudit()) })
-		jobs.Go(func() { s.repeatJob(ctx, jobSeal, tailInterval, s.relieveDisk) })
+		jobs.Go(func() { s.repeatJob(ctx, jobSeal, pressureInterval, (&diskReliever{Service: s}).relieveDisk) })
 		for range segmentWorkerCount {
 			jobs.Go(func() { s.uploadSegments(ctx) })
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/engine"
 )
 
-// electionDelay lets the elections of one fault share a tail object.
-const electionDelay = time.Second
+// roundDelay lets the elections of one fault, or the seals of one request, share a round.
+const roundDelay = time.Second
 
 // tailRequester starts the next round of tail objects early. It is an engine.UploadRequester.
 type tailRequester struct {
@@ -28,9 +28,12 @@ func (r *tailRequester) RequestUpload() {
 }
 
 // ReportElection keeps a record from waiting for the rounds of two leaders in turn.
-func (r *tailRequester) ReportElection() {
+func (r *tailRequester) ReportElection() { r.scheduleRound() }
+
+// scheduleRound starts a round within roundDelay.
+func (r *tailRequester) scheduleRound() {
 	if r.isScheduled.CompareAndSwap(false, true) {
-		time.AfterFunc(electionDelay, func() {
+		time.AfterFunc(roundDelay, func() {
 			r.isScheduled.Store(false)
 			r.RequestUpload()
 		})
