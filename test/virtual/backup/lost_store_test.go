@@ -11,6 +11,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -57,6 +58,23 @@ func TestBackupResumesInAStoreThatHasLostObjects(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetentionKeepsRecordsWhoseObjectsAreLost(t *testing.T) {
+	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		createLog(t, c, "log", &weirv1.LogSettings{RetentionBytes: 100_000})
+		appendValues(t, c, "log", 0, 100, 2000)
+		verifyBackup(t, c)
+		time.Sleep(3 * maxLoss)
+		deleteObjects(c, "/")
+		time.Sleep(storeCheckTime)
+		require.Contains(t, getStatus(t, c).Nodes[0].Error, "has no identity")
+		firstOffset := describeLog(t, c, "log").FirstOffset
+		appendValues(t, c, "log", 100, 200, 2000)
+		time.Sleep(maxLoss)
+		actual := describeLog(t, c, "log").FirstOffset
+		knownbug.ExpectFailure(t, "confirm-9", func(check require.TestingT) { require.Equal(check, firstOffset, actual) })
+	})
 }
 
 func TestInitializationRefusesAnotherStore(t *testing.T) {
