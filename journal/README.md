@@ -203,6 +203,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [bucket-19: a restored log never started after the loss of a recent segment object](bug-bucket-19-restore-stalls-after-a-lost-segment-object.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)
+- [bucket-7: a restore failed while the store answered SlowDown](bug-bucket-7-throttled-restore.md)
+- [bucket-8: uploads stopped for good on a slow link](bug-bucket-8-slow-link.md)
+- [bucket-9: a full store was never collected](bug-bucket-9-full-store.md)
 - [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
@@ -230,6 +233,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [confirm-4: replacements left old records in the object store alone](bug-confirm-4-store-only-copies.md)
 - [confirm-5 and confirm-6: a node that uploads nothing reports success](bug-confirm-5-silent-node.md)
 - [confirm-8: an archive without a WAL lacked the evicted records](bug-confirm-8-archive-without-wal.md)
+- [confirm-9: a store without its identity stopped all appends](bug-confirm-9-lost-identity.md)
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
@@ -310,7 +314,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [imports-2: the export of an intact archive without a WAL exits with status 1](bug-imports-2-false-export-error.md)
 - [incidents-2: `--to-time` stopped at a seal that a trim had removed](bug-incidents-2-to-time-stops-at-a-trimmed-seal.md)
+- [incidents-3: one dead address of the endpoint stopped the backup for 140 s](bug-incidents-3-dead-address.md)
+- [incidents-4 and scale-5: connections to the store used up the file descriptors](bug-incidents-4-store-connections.md)
 - [incidents-5: a deletion on a hung mount blocked all catalog changes of its node](bug-incidents-5-deletion-blocks-the-catalog.md)
+- [incidents-6 and incidents-7: calls on a hung mount never ended](bug-incidents-6-hung-mount.md)
+- [incidents-8: one failed fsync of a directory stopped a log's segment objects](bug-incidents-8-failed-directory-sync.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (partly open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)

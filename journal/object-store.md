@@ -13,7 +13,7 @@ definite answer or `ErrUnknown`.
 |---|---|---|
 | Stat | A GET of the first byte. Only the code `NoSuchKey` means absent | HEAD: its 404 has no body, so a missing bucket or a load balancer without a route looks like a missing object |
 | The cause of `ErrUnknown` | Only six listed causes match `errors.Is` | Wrapping it: a lost response then matches `io.EOF`, which a reader takes for the end of its data |
-| Retries | One loop in the client: 5 attempts, each limited to 10 s plus 1 s per MiB | The SDK's, which end before the response body is read and do not repeat a 409 |
+| Retries | One loop in the client: 5 attempts, each limited to 10 s [without progress](bug-bucket-8-slow-link.md) | The SDK's, which end before the response body is read and do not repeat a 409 |
 | A 412 | Read the object and compare all bytes | The ETag, which is no MD5 under SSE-KMS; a hash in the metadata, which says nothing about the stored bytes |
 | Upload | One PUT of at most 5 GiB, from a source that can be read again | Multipart: at least three requests, and abandoned parts that no listing of objects shows |
 | Damage on the way up | `Content-MD5` | The SDK's CRC32, which SeaweedFS 4.18 does not check |
@@ -145,7 +145,7 @@ Every byte of an envelope is flipped, and it is truncated at every length. Each 
 - Put the cluster, node, epoch and sequence into each name, in fixed-width hexadecimal. Never reuse a name, because a delayed DELETE can still arrive. No name may be a
   directory of another.
 - Give `Upload` a spool, in memory for small objects. Charge it and the source's reads to the memory budget and the disk scheduler, and likewise the compression's CPU time.
-- Repeat an upload after `ErrUnknown`. If a directory reports a failed sync, or the existing object is damaged, take a new name.
+- Repeat an upload after `ErrUnknown`. If the existing object is damaged, take a new name.
 
 **Eviction and deletion**
 
