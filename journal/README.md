@@ -251,6 +251,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [consumers-1: groups that start together livelock their coordinator](bug-consumers-1-coordinator-livelock.md)
 - [consumers-2: one log without a majority stalls a producer's healthy logs](bug-consumers-2-closed-connections.md)
 - [consumers-3: groups of deleted topics stay listed, and lock out new groups](bug-consumers-3-abandoned-groups.md)
+- [consumers-4: a frozen coordinator stalls a librdkafka group for a session timeout (partly open)](bug-consumers-4-late-sessions.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [copies-1: a restart after a move archived replicas of logs that were once recovered](bug-copies-1-restart-after-a-move.md)
 - [copies-2: a crash during a deletion archived the stores of moved replicas](bug-copies-2-interrupted-deletion.md)

@@ -19,3 +19,5 @@ So a cursor was the group's offset for one request and not for the others. The f
   group's next consumer of that topic starts there. Deleting a group log forgets the group's topics, with the same effect on committed offsets. The deletion then reports success
   from partial knowledge, so it stays a known issue (`TestGroupDeletionRemovesACursorThatWasNeverFetched`).
 - **Tests:** `TestGroupDeletionRemovesACursorThatNoCommitCreated`, `TestLaterCoordinatorListsAFetchedCursor` and `TestOnlyADeletionNeedsRightsOnAFetchedCursor`.
+- **Weighed again, not built:** the survey of `weir usage --consumer` finds a name's cursors without an index. But it visits every log for each listing, which lag exporters request for every group, and
+  it returns at most 1,000 cursors. A deletion that used it would still remove the cursors of other consumers with that name.

@@ -102,6 +102,22 @@ former-offsets, which a node of v0.3.0 makes unavoidable, and which the check of
 once another reader of the same client has seen the recovery. The check of continuations now leaves out exactly that case: a recovery below version 4 lies between the
 two records, and the skipped one has an offset that the consumer had already passed.
 
+## Real clients across each change
+
+Java, librdkafka, franz-go, Sarama, KafkaJS and kafka-python each ran as an assigned consumer (except KafkaJS), as a running member, and as a member that was restarted after the change.
+Each had 30 s for 300 new records of partition 0. Only the members that restarted after a recreation, and franz-go by its default, reset to the earliest offset. The table has the last run of each change.
+
+| Change | Did not get every record |
+|---|---|
+| Recreation with 1 or 3 partitions; undelete | The running franz-go, with `UNKNOWN_TOPIC_ID` |
+| Extension; DeleteRecords | None |
+| Forced recovery | KafkaJS, with `POLICY_VIOLATION` |
+| Restore of the cluster | Both of those |
+
+Earlier runs had silent failures of three kinds. A running KafkaJS member skipped a recreated topic, [as with Kafka](bug-connectors-7-deleted-group-offsets.md). Restarted members of KafkaJS and kafka-python read nothing
+with their default sessions, probably because their predecessors had not left; the later runs had sessions of 6 s. kafka-python 3.0.13 sometimes assigns before it has metadata, and then stays without
+partitions: 1 of 36 starts with weir, and 7 of 36 with Apache Kafka 4.1.0 without its initial rebalance delay.
+
 ## Moving uncommitted records above the gap
 
 That would close uncommitted-offsets, because no record would keep an ambiguous offset. It was tried in the sequencer only, by executing a survivor's three uncommitted entries after the new history's first:

@@ -95,6 +95,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connections.Go(func() { s.pauses.probeUntilDone(ctx) })
+	connections.Go(func() { s.groups.LoadGroupsUntilDone(ctx) })
 	listener = socket.SetKeepalive(listener, keepalive)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	limited := s.config.Gateway.LimitListener(ctx, listener)

@@ -13,6 +13,9 @@ import (
 // StorageTimeout limits a request's work on a group log, and separately on cursors.
 const StorageTimeout = 5 * time.Second
 
+// leadershipPollInterval is short beside a session timeout.
+const leadershipPollInterval = time.Second
+
 // coordinator serves the groups of one group log while this node leads it.
 type coordinator struct {
 	config  *Config

@@ -16,6 +16,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -108,6 +109,18 @@ func New(config Config) *Service {
 		s.coordinators[index] = newCoordinator(&s.config, logNamePrefix+strconv.Itoa(index))
 	}
 	return s
+}
+
+// LoadGroupsUntilDone loads each group log soon after this node has become its leader. The sessions of its members begin then,
+// so one that has ended meanwhile does not delay the next rebalance by a whole further timeout.
+func (s *Service) LoadGroupsUntilDone(ctx context.Context) {
+	var isLoaded [logCount]bool
+	for timer.Wait(ctx, leadershipPollInterval) {
+		for index, c := range s.coordinators {
+			localNode, _ := c.findLedLog()
+			isLoaded[index] = localNode != nil && (isLoaded[index] || c.runLocked(func() error { return nil }) == nil)
+		}
+	}
 }
 
 // Close answers the waiting requests with NOT_COORDINATOR, and stops the timers.
