@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -183,7 +184,8 @@ const (
 	// stateActive means that the application waits for the outcome.
 	stateActive appendState = iota
 	// stateOrphaned means that the application got ErrTimeout, and that the append may be stored. If a
-	// later append of its epoch needs its sequence number to be filled, placeholderBatch is sent with it.
+	// later append of its epoch needs its sequence number to be filled, placeholderBatch is sent with it. An append
+	// without a number is itself repeated if a later one waits for its result; see unnumbered.go.
 	stateOrphaned
 	// stateDecided means that the log has consumed the sequence number.
 	stateDecided
@@ -237,7 +239,9 @@ func (a *pendingAppend) readBatch(read func(*Batch)) (isRead bool) {
 // releaseBatch ends every reference to the application's memory.
 func (a *pendingAppend) releaseBatch() {
 	var kept Batch
-	if a.state == stateOrphaned {
+	if a.isUnnumberedOrphan() {
+		kept = a.batch.clone()
+	} else if a.state == stateOrphaned {
 		kept = placeholderBatch
 	}
 	a.batchMutex.Lock()
@@ -245,6 +249,24 @@ func (a *pendingAppend) releaseBatch() {
 	a.compressedRecords = nil
 	a.batchMutex.Unlock()
 }
+
+// clone returns a batch that shares no records with b.
+func (b *Batch) clone() Batch {
+	cloned := *b
+	cloned.Records = slices.Clone(b.Records)
+	for index := range cloned.Records {
+		copied := &cloned.Records[index]
+		copied.Key = slices.Clone(copied.Key)
+		copied.Value = slices.Clone(copied.Value)
+		copied.Headers = slices.Clone(copied.Headers)
+		for headerIndex, header := range copied.Headers {
+			copied.Headers[headerIndex].Value = slices.Clone(header.Value)
+		}
+	}
+	return cloned
+}
+
+func (a *pendingAppend) isUnnumberedOrphan() bool { return a.state == stateOrphaned && a.reliesOnKey }
 
 func (a *pendingAppend) mayBeStored() bool { return a.inFlight || a.uncertain }
 

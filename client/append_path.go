@@ -1,8 +1,8 @@
 package client
 
 // This file chooses between the entry node and a direct session for an append. While the client has an entry node, a
-// direct session is only an optimization: no append waits for one, and its failure causes no probe of other nodes, no
-// lookup and no tunnel.
+// direct session is only an optimization: no append waits for one, and its failure causes no probe of other nodes and
+// no tunnel. A failure on either path updates the log's route, and a success through the entry node does not undo that.
 
 import (
 	"time"
@@ -15,6 +15,9 @@ const (
 	directConnectInterval = 100 * time.Millisecond
 	// directPause is the longest time after the failure of an optional session before the next one with that node.
 	directPause = 20 * time.Second
+	// bypassPause is how long a log's appends stay with the entry node after its presumed leader has failed without naming
+	// another. It covers an election and a lookup, and lets the queue drain before the next guess can delay it.
+	bypassPause = time.Second
 )
 
 // selectAppendTarget is selectTarget, but prefers the client's entry node if it has one. The target's logID is 0 if the
@@ -47,7 +50,7 @@ func (r *route) findDirectSession() *session {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.leader == nil {
+	if r.leader == nil || r.client.getTime() < r.nextBypassTime {
 		return nil
 	}
 	if shared := r.leader.findSharedSession(); shared != nil {
@@ -61,6 +64,29 @@ func (r *route) findDirectSession() *session {
 		return nil
 	}
 	return live
+}
+
+// recordAppendFailure is recordFailure for an append on either path. It returns true if a retry would reach a named leader.
+func (r *route) recordAppendFailure(carrier *session, failure *weirv1.Error, failureCount int) (isRedirected bool) {
+	entries := r.client.entries
+	if entries.getMode() == modeDirect {
+		return r.recordFailure(carrier, failure.LeaderAddress, failureCount)
+	}
+	isRedirected = failure.LeaderAddress != ""
+	if carrier.isEntry.Load() && !isRedirected {
+		if failure.Code == weirv1.ErrorCode_ERROR_CODE_TIMEOUT && carrier.isOverloaded() {
+			return false // The timeouts of an overload reach all publishers, whose handshakes and lookups would prolong it.
+		}
+		entries.reportFailure(carrier)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// failureCount says nothing about the route, because each success through the entry node resets it.
+	if r.updateLeader(carrier, failure.LeaderAddress) == leaderGuessed && entries.fillsBatches.Load() {
+		r.nextBypassTime = r.client.getTime() + bypassPause
+		r.maybeRequestRefresh()
+	}
+	return isRedirected
 }
 
 // mayBypassEntry is false from a failure that suggests another leader until the next success.

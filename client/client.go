@@ -76,7 +76,8 @@ func New(servers []string, options ...Option) (*Client, error) {
 	}
 	c.binding.reportedIDs = make(map[*node]string)
 	c.hasOutcomes = newSignal()
-	c.goroutines.Go(c.resolver.run)
+	c.goroutines.Go(c.resolver.local.run)
+	c.goroutines.Go(c.resolver.synchronizing.run)
 	c.goroutines.Go(c.reportOutcomes)
 	return c, nil
 }

@@ -82,9 +82,9 @@ type entrySet struct {
 	candidates []*node
 	// revisitTimes has the ends of revisitDelay.
 	revisitTimes map[*node]time.Duration
-	// failureCount counts the connections that have failed since the last success, and lastFailure describes one.
+	// failureCount counts the connections that have failed since the last success, and failedNode had the latest.
 	failureCount int
-	lastFailure  *weirv1.Error
+	failedNode   *node
 	connectTimer *time.Timer
 	// moveTime is when a failure last made the standby the primary, and replacementTime when two such moves last caused a
 	// connection. Both are 0 until then.
@@ -134,10 +134,10 @@ func (e *entrySet) selectSession() (*session, *weirv1.Error) {
 		return e.sessions[0], nil
 	}
 	e.demandSession()
-	if e.lastFailure == nil {
+	if e.failedNode == nil {
 		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node has answered yet")
 	}
-	return nil, e.lastFailure
+	return nil, e.failedNode.describeOutage()
 }
 
 // demandSession requires e.mutex.
@@ -233,7 +233,7 @@ func (e *entrySet) addSession(added *session) {
 	e.connecting = nil
 	e.needsSession = false
 	e.failureCount = 0
-	e.lastFailure = nil
+	e.failedNode = nil
 	switch {
 	case !isEntry && len(e.sessions) == 0:
 		e.mode.Store(int32(modeDirect))
@@ -267,7 +267,7 @@ func (e *entrySet) removeSession(ended *session) {
 	isEnded := func(s *session) bool { return s == ended }
 	if slices.ContainsFunc(e.connecting, isEnded) {
 		e.connecting = slices.DeleteFunc(e.connecting, isEnded)
-		e.lastFailure = ended.node.describeOutage()
+		e.failedNode = ended.node
 		e.failureCount++
 		if excessCount := e.failureCount - min(len(e.client.listNodes()), maxHandshakes); excessCount >= 0 {
 			e.nextConnectTime = e.client.getTime() + addJitter(min(minConnectBackoff<<min(excessCount, 10), maxConnectBackoff))

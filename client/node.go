@@ -32,7 +32,7 @@ type node struct {
 	// entrySession is the session of the entrySet with this node, if there is one.
 	entrySession atomic.Pointer[session]
 	// lastFailure ended the latest direct session that run opened.
-	lastFailure atomic.Pointer[weirv1.Error]
+	lastFailure atomic.Pointer[sessionFailure]
 	// alternatives has a *node key for each node that shares with this one a log that the client uses.
 	alternatives sync.Map
 	needsTrial   signal
@@ -41,6 +41,12 @@ type node struct {
 	toleranceShift atomic.Int32
 	// busyRetries has an element for each retrySlot that is held.
 	busyRetries chan struct{}
+}
+
+// sessionFailure is the end of a session that had token.
+type sessionFailure struct {
+	cause *weirv1.Error
+	token string
 }
 
 // getSession returns the live session. If there is none, it returns nil and starts to connect.
@@ -56,8 +62,15 @@ func (n *node) getSession() *session {
 // findSharedSession returns the timely entry session that takes the place of a direct one, or nil. A second connection
 // would count against the node's limit.
 func (n *node) findSharedSession() *session {
+	if n.session.Load() != nil {
+		return nil
+	}
+	return n.findTimelyEntrySession()
+}
+
+func (n *node) findTimelyEntrySession() *session {
 	entry := n.entrySession.Load()
-	if entry == nil || n.session.Load() != nil || entry.lifetime.Err() != nil || entry.isLate.Load() {
+	if entry == nil || entry.lifetime.Err() != nil || entry.isLate.Load() {
 		return nil
 	}
 	return entry
@@ -84,12 +97,13 @@ func (n *node) isLate() bool {
 	return live != nil && live.isLate.Load()
 }
 
-// describeOutage says why getSession returned nil. Only a refusal of the credentials is permanent.
+// describeOutage says why getSession returned nil. Only a refusal of the present credentials is permanent.
 func (n *node) describeOutage() *weirv1.Error {
-	failure := n.lastFailure.Load()
-	if failure == nil {
+	last := n.lastFailure.Load()
+	if last == nil {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: no answer yet", n.address)
 	}
+	failure := n.client.config.token.convertRefusal(last.cause, last.token)
 	if isPermanent(failure) {
 		return failure
 	}
@@ -98,8 +112,8 @@ func (n *node) describeOutage() *weirv1.Error {
 
 // getCertificateFailure returns why the node has no session if the reason is its certificate, and otherwise nil.
 func (n *node) getCertificateFailure() *weirv1.Error {
-	if failure := n.lastFailure.Load(); n.session.Load() == nil && isCertificateFailure(failure) {
-		return failure
+	if last := n.lastFailure.Load(); last != nil && n.session.Load() == nil && isCertificateFailure(last.cause) {
+		return last.cause
 	}
 	return nil
 }
@@ -151,24 +165,35 @@ func (n *node) run() {
 func (n *node) runSession(s *session) *weirv1.Error {
 	failure := s.run()
 	if s.onConnect != nil {
-		n.lastFailure.Store(failure)
+		n.lastFailure.Store(&sessionFailure{cause: failure, token: s.token})
 	}
 	n.session.CompareAndSwap(s, nil)
-	n.entrySession.CompareAndSwap(s, nil)
 	isAbandoned := errors.Is(context.Cause(s.lifetime), errPathChanged)
 	if s.onConnect != nil && !isAbandoned && !s.hasNamedCluster.Load() && n.session.Load() == nil {
 		n.client.binding.recordUnreachable(n)
 	}
+	n.withdrawSession(s)
+	s.failAttempts(failure)
+	return failure
+}
+
+// withdrawSession keeps further calls from selecting s.
+func (n *node) withdrawSession(s *session) {
+	n.session.CompareAndSwap(s, nil)
+	n.entrySession.CompareAndSwap(s, nil)
 	if s.onEnd != nil {
 		s.onEnd()
 	}
-	s.failAttempts(failure)
-	return failure
 }
 
 // publishSession makes next the node's session if that is still previous.
 func (n *node) publishSession(previous, next *session) bool {
 	isSwapped := n.session.CompareAndSwap(previous, next)
+	if isSwapped && previous == nil && n.findTimelyEntrySession() != nil {
+		// The entry session has connected or recovered during the handshake of next.
+		n.session.CompareAndSwap(next, nil)
+		return false
+	}
 	if isSwapped && next.lifetime.Err() != nil {
 		// runSession may have tried to withdraw it before the swap.
 		n.session.CompareAndSwap(next, nil)

@@ -195,6 +195,7 @@ func (p *producer) completeAppend(pending *pendingAppend, state appendState, res
 // advance does whatever the state allows. Every event ends with it.
 func (p *producer) advance(now time.Duration) {
 	for {
+		p.expireUnnumberedOrphan(now)
 		p.dropSettledPrefix()
 		if p.interrupted {
 			if p.inFlightCount > 0 {
@@ -243,6 +244,8 @@ func (p *producer) sendQueue(now time.Duration) {
 			p.dropSettledPrefix()
 		case pending.state == stateActive && now >= pending.deadline:
 			p.abandonAppend(pending, context.DeadlineExceeded, now)
+		case pending.isUnnumberedOrphan() && !p.hasActiveAppend():
+			return
 		case p.shouldShed(pending, now):
 			p.shedAppend(pending, now)
 		case p.target.session == nil:

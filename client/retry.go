@@ -156,7 +156,7 @@ func (p *producer) failAppend(pending *pendingAppend, err error) {
 // abandonAppend completes an active append whose caller has stopped waiting.
 func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.Duration) {
 	switch {
-	case pending.mayBeStored() && pending.reliesOnKey:
+	case pending.mayBeStored() && pending.reliesOnKey && now >= pending.deadline:
 		p.completeAppend(pending, stateDecided, AppendResult{}, p.route.newTimeoutError(reason, p.lastFailure))
 		p.endAttempt(pending)
 	case pending.mayBeStored():
@@ -217,13 +217,7 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
 		p.probing = true
-		isRedirected := failure.LeaderAddress != ""
-		if !p.target.session.isEntry.Load() {
-			isRedirected = p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
-		} else if !isRedirected && (failure.Code != weirv1.ErrorCode_ERROR_CODE_TIMEOUT || !p.target.session.isOverloaded()) {
-			// The timeouts of an overload reach all publishers, whose handshakes would prolong it.
-			p.client.entries.reportFailure(p.target.session)
-		}
+		isRedirected := p.route.recordAppendFailure(p.target.session, failure, p.failureCount)
 		// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
 		p.followedRedirect = isRedirected && !p.followedRedirect
 		if p.followedRedirect {
@@ -296,7 +290,7 @@ func (p *producer) releaseSequences(keptCount int) {
 	for _, pending := range released {
 		pending.numbered = false
 		pending.uncertain = pending.uncertain && pending.reliesOnKey
-		if pending.state == stateOrphaned {
+		if pending.state == stateOrphaned && !pending.uncertain {
 			p.completeAppend(pending, stateWithdrawn, AppendResult{}, nil)
 		}
 	}

@@ -30,6 +30,8 @@ type route struct {
 	leader    *node
 	// hintExpiry is the silence timeout after a node last named leader.
 	hintExpiry time.Duration
+	// nextBypassTime is the time before which no append bypasses the entry node.
+	nextBypassTime time.Duration
 	// calls maps each unary call or tail in progress to its recipient.
 	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
@@ -90,21 +92,39 @@ func (r *route) selectTarget(
 func (r *route) recordFailure(carrier *session, leaderAddress string, failureCount int) (isRedirected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	failed := carrier.node
-	switch {
-	case len(r.replicas) == 0, errors.Is(context.Cause(carrier.lifetime), errPathChanged):
-	case leaderAddress != "" && leaderAddress != failed.address:
-		r.followHint(leaderAddress)
-		isRedirected = r.leader.getLeaderSession() != nil
-	case r.leader == failed:
-		r.rotateLeader()
-	}
+	isRedirected = r.updateLeader(carrier, leaderAddress) == leaderNamed && r.leader.getLeaderSession() != nil
 	// One failure is routine. More suggest that the replicas have moved or that the log is gone, unless one leads.
 	namesReplica := slices.ContainsFunc(r.replicas, func(replica *node) bool { return replica.address == leaderAddress })
 	if failureCount > 1 && !namesReplica {
 		r.maybeRequestRefresh()
 	}
 	return isRedirected
+}
+
+// leaderUpdate is the effect of a failure on the presumed leader.
+type leaderUpdate uint8
+
+const (
+	leaderUnchanged leaderUpdate = iota
+	// leaderNamed means that the failure has named another node, and leaderGuessed that the next replica is presumed.
+	leaderNamed
+	leaderGuessed
+)
+
+// updateLeader applies a failure on carrier, which is a direct or an entry session. It requires r.mutex.
+func (r *route) updateLeader(carrier *session, leaderAddress string) leaderUpdate {
+	switch {
+	case len(r.replicas) == 0, errors.Is(context.Cause(carrier.lifetime), errPathChanged):
+		return leaderUnchanged
+	case leaderAddress != "" && leaderAddress != carrier.node.address:
+		r.followHint(leaderAddress)
+		return leaderNamed
+	case r.leader == carrier.node:
+		r.rotateLeader()
+		return leaderGuessed
+	default:
+		return leaderUnchanged
+	}
 }
 
 func (r *route) followHint(leaderAddress string) {
@@ -177,7 +197,7 @@ func (r *route) maybeRequestRefresh() {
 func (r *route) requestRefresh() {
 	if !r.refreshing {
 		r.refreshing = true
-		r.client.resolver.enqueueRoute(r)
+		r.client.resolver.local.enqueueRoute(r)
 	}
 }
 

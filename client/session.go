@@ -45,7 +45,7 @@ type session struct {
 	isEntry  atomic.Bool
 	lifetime context.Context
 	end      context.CancelCauseFunc
-	// onConnect, if not nil, runs at the first response, and onEnd before the last attempts fail.
+	// onConnect, if not nil, runs at the first response, and onEnd, possibly twice, before the last attempts fail.
 	onConnect, onEnd func()
 	// answered is closed and replaced, under mutex, by the first response and by each answer to a probe.
 	answered chan struct{}
@@ -166,7 +166,7 @@ func (s *session) run() *weirv1.Error {
 	s.end(err)
 	goroutines.Wait()
 	_ = connection.Close() // It fails only if the connection is already closed.
-	return s.convertTokenRefusal(classifyCallError(address, context.Cause(ctx)))
+	return s.node.client.config.token.convertRefusal(classifyCallError(address, context.Cause(ctx)), s.token)
 }
 
 // enqueueAttempt adds the append to the next batch. If it returns a failure, nothing was sent. It leaves the encoding
@@ -300,10 +300,16 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	if response.otherFields.HasManyClients && s.hasClusterVersion4.Load() {
 		s.node.client.entries.recordCrowding()
 	}
+	hasReplacedToken := false
 	for index := range response.results {
 		if result := &response.results[index]; result.Error != nil {
-			result.Error = s.convertTokenRefusal(result.Error)
+			result.Error = s.node.client.config.token.convertRefusal(result.Error, s.token)
+			hasReplacedToken = hasReplacedToken || result.Error == errReplacedToken
 		}
+	}
+	if hasReplacedToken {
+		s.node.withdrawSession(s) // A stream keeps its token, so the retries need another.
+		s.retire()
 	}
 	deliverResults(answered, response.results)
 	s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)

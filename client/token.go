@@ -87,11 +87,14 @@ func (s *tokenSource) GetRequestMetadata(context.Context, ...string) (map[string
 // RequireTransportSecurity implements credentials.PerRPCCredentials.
 func (*tokenSource) RequireTransportSecurity() bool { return false }
 
-var errReplacedToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream's token has ended, and the file has another")
+var errReplacedToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream's token was refused, and the file has another")
 
-// convertTokenRefusal returns failure, which may be nil, or a temporary one if a new session would have another token.
-func (s *session) convertTokenRefusal(failure *weirv1.Error) *weirv1.Error {
-	if failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED && s.node.client.config.token.loadToken() != s.token {
+// convertRefusal returns failure, which may be nil, or errReplacedToken if it refuses usedToken and a new session would
+// have another.
+func (s *tokenSource) convertRefusal(failure *weirv1.Error, usedToken string) *weirv1.Error {
+	code := failure.GetCode()
+	isRefusal := code == weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED || code == weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	if isRefusal && s.loadToken() != usedToken {
 		return errReplacedToken
 	}
 	return failure

@@ -6,8 +6,11 @@ package client
 //
 // Without numbers, the log fences nothing. So the order rests on the deadlines, after which a node proposes no attempt:
 // an append without a number is sent only once no earlier attempt can be stored, and so is the append that follows it.
+// A cancelled append would thus delay its successors until its deadline. So the producer keeps a copy, and repeats it while
+// a successor waits: once the log has decided it, all its other attempts meet its key.
 
 import (
+	"slices"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -55,6 +58,24 @@ func (p *producer) awaitsUnnumberedAttempt(now time.Duration) bool {
 	}
 	p.scheduleTimer(p.unnumbered.deadline+deadlineMargin, now)
 	return true
+}
+
+// expireUnnumberedOrphan ends a cancelled append at its deadline. It was alone in the queue, so it is the first.
+func (p *producer) expireUnnumberedOrphan(now time.Duration) {
+	if len(p.queue) == 0 || !p.queue[0].isUnnumberedOrphan() {
+		return
+	}
+	orphan := p.queue[0]
+	if now < orphan.deadline {
+		p.scheduleTimer(orphan.deadline, now)
+		return
+	}
+	p.endAttempt(orphan)
+	p.completeAppend(orphan, stateDecided, AppendResult{}, nil)
+}
+
+func (p *producer) hasActiveAppend() bool {
+	return slices.ContainsFunc(p.queue, func(pending *pendingAppend) bool { return pending.state == stateActive })
 }
 
 // mayOutliveKey reports whether result rests on a key that can expire before another attempt arrives, which would then be

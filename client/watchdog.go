@@ -168,6 +168,15 @@ func (s *session) repairPath(progress sessionProgress) {
 		if progress.isLate {
 			n.client.entries.leaveLateSession(s)
 		}
+		// Appends can use any entry node, but a call needs this one, and so another path to it.
+		if progress.isLate && progress.hasCall && !s.keepsPath() {
+			if current == nil {
+				n.needsTrial.notify()
+			} else if !current.isLate.Load() {
+				n.withdrawSession(s)
+				s.retire()
+			}
+		}
 	case current == s && isOptional:
 		if progress.isLate && n.session.CompareAndSwap(s, nil) {
 			n.postponeOptionalSession()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -28,6 +29,8 @@ import (
 
 // routeSynchronizeTimeout limits how long unknown names delay the routes of known ones.
 const routeSynchronizeTimeout = time.Second
+
+var errNotSynchronized = errors.New("the caller has asked for the node's own routes")
 
 // logService implements weirv1.LogServiceServer.
 type logService struct {
@@ -130,6 +133,9 @@ func newLogNotFoundError(name string) *weirv1.Error {
 // synchronizeRoutes makes the node's catalog current if it lacks one of names. It stops at the first name that stays
 // unknown, because only that proves a synchronization: a name can also arrive by itself.
 func (s *logService) synchronizeRoutes(ctx context.Context, names []string) error {
+	if len(metadata.ValueFromIncomingContext(ctx, weirv1.LocalRoutesHeader)) > 0 {
+		return errNotSynchronized
+	}
 	caller := s.guard.GetCaller(ctx)
 	ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
 	defer cancel()
@@ -170,6 +176,8 @@ func (s *logService) GetRoutes(
 			fillRoute(route, state, localNode, log)
 		} else if err := catalog.ValidateLogName("log", name); err != nil {
 			route.Error = convertError(state, err)
+		} else if errors.Is(synchronizeError, errNotSynchronized) {
+			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "log %q is unknown to this node", name)
 		} else if synchronizeError != nil {
 			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"log %q is unknown to this node, and the catalog is unavailable", name)

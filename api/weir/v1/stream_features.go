@@ -14,6 +14,9 @@ const (
 	EntryHeader   = "weir-entry"
 	EntryOptional = "optional"
 	EntryRequired = "required"
+	// LocalRoutesHeader, with any value, makes GetRoutes answer without waiting for the catalog's leader. A name that the
+	// node does not know then gets UNAVAILABLE.
+	LocalRoutesHeader = "weir-local-routes"
 	// MaxBatchPeriod is the highest AppendStreamResponse.batch_period_ms.
 	MaxBatchPeriod = 8 * time.Millisecond
 	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.
