@@ -406,6 +406,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-4: `log recover` cannot repair an inherited store](bug-procedures-4-repair-without-peer.md)
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
+- [publishers-1, publishers-2: successes through the entry node hid a wrong route](bug-publishers-1-hidden-route-failures.md)
+- [publishers-3: a cancelled keyed append blocked its log until its deadline](bug-publishers-3-cancelled-append.md)
+- [publishers-5: unknown names blocked the lookups of existing logs](bug-publishers-5-blocked-lookups.md)
+- [publishers-6, publishers-7: appends were refused for a token that the file no longer had](bug-publishers-6-replaced-token.md)
+- [publishers-9: a reader needed 3 s to bypass a cut link to its entry node](bug-publishers-9-reader-on-entry-session.md)
 - [The race detector crashed in virtual time](bug-race-detector-crash.md)
 - [record-1: a Kafka read-ahead panics when the node closes its replicas](bug-record-1-read-ahead-panic.md)
 - [records-1: after a restart, a torn write in a recycled WAL file makes the node suspect](bug-records-1-unscanned-spares.md)
