@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -20,11 +19,11 @@ import (
 // maxLoggedRequestBytes shortens a request that names thousands of logs.
 const maxLoggedRequestBytes = 4096
 
-// logAdministrativeChange records an authorized call that may have changed the cluster, in the audit log and, whatever the
-// log level, on stderr. It omits the response, which may hold a secret.
-func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName string, request any, callErr error) {
+// beginAdministrativeChange records the start of an authorized call that may change the cluster. recordResult adds its
+// result to the audit log and, whatever the log level, to stderr. It omits the response, which may hold a secret.
+func (s *Server) beginAdministrativeChange(ctx context.Context, fullMethodName string, request any) (recordResult func(error)) {
 	if !security.IsAdministrativeChange(fullMethodName) {
-		return
+		return func(error) {}
 	}
 	if creation, isCreation := request.(*weirv1.CreateLogsRequest); isCreation {
 		request = shortenNames(creation)
@@ -33,24 +32,23 @@ func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName str
 	if len(encoded) > maxLoggedRequestBytes {
 		encoded = fmt.Appendf(encoded[:maxLoggedRequestBytes], "... (%d bytes)", len(encoded))
 	}
-	entry := slog.NewRecord(time.Now(), slog.LevelInfo, "administrative change", 0)
-	origin := s.logs.describeOrigin(ctx)
-	entry.Add("method", fullMethodName, "caller", origin.Caller, "remote_address", origin.Address)
-	entry.Add("request", audit.RemoveSecrets(string(encoded)), "result", status.Code(callErr).String())
-	if callErr != nil {
-		entry.Add("error", audit.RemoveSecrets(status.Convert(callErr).Message()))
-	}
-	_ = s.config.Logger.Handler().Handle(ctx, entry) // There is nowhere else to report a failure to log.
-
+	event := audit.Event{Origin: s.logs.describeOrigin(ctx), Operation: fullMethodName, Detail: string(encoded)}
 	kind := audit.KindChange
-	if code := status.Code(callErr); isDestructive(fullMethodName, request) && code != codes.NotFound && code != codes.InvalidArgument {
-		kind = audit.KindDestructive
-	}
 	if fullMethodName == weirv1.AdminService_TrimLog_FullMethodName {
 		kind = audit.KindTrim
+	} else if isDestructive(fullMethodName, request) {
+		kind = audit.KindDestructive
 	}
-	if !audit.IsRefusal(callErr) { // auditRegistrar records that.
-		s.config.Audit.Record(kind, audit.Event{Origin: origin, Operation: fullMethodName, Detail: string(encoded)}, callErr)
+	change := s.config.Audit.BeginChange(kind, event)
+	return func(callErr error) {
+		entry := slog.NewRecord(time.Now(), slog.LevelInfo, "administrative change", 0)
+		entry.Add("method", fullMethodName, "caller", event.Caller, "remote_address", event.Address)
+		entry.Add("request", audit.RemoveSecrets(event.Detail), "result", status.Code(callErr).String())
+		if callErr != nil {
+			entry.Add("error", audit.RemoveSecrets(status.Convert(callErr).Message()))
+		}
+		_ = s.config.Logger.Handler().Handle(ctx, entry) // There is nowhere else to report a failure to log.
+		change.RecordResult(callErr)
 	}
 }
 

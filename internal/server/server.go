@@ -298,9 +298,10 @@ func (s *Server) interceptUnaryCall(
 	if err := s.logs.scheduleCall(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
+	recordResult := s.beginAdministrativeChange(ctx, info.FullMethod, request)
 	response, err := s.listings.callHandler(ctx, info.FullMethod, request, handler)
 	err = convertCallError(s.config.Cluster.Catalog(), err)
-	s.logAdministrativeChange(ctx, info.FullMethod, request, err)
+	recordResult(err)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ const (
 // AuditEvent is one line of a node's audit log. Its text may come from any caller, and may be cut.
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By the clock of the node.
+	// By the clock of the node. That of a change is its start.
 	TimeUnixNanos int64  `protobuf:"varint,1,opt,name=time_unix_nanos,json=timeUnixNanos,proto3" json:"time_unix_nanos,omitempty"`
 	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// "destructive", "trim", "change" (any other administrative one), "cursor" (a rewind or deletion) or "refusal".
@@ -36,7 +36,7 @@ type AuditEvent struct {
 	// A gRPC method, an HTTP route or a Kafka request. "omitted" stands for events beyond the limit of their rate.
 	Operation string `protobuf:"bytes,6,opt,name=operation,proto3" json:"operation,omitempty"`
 	Detail    string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
-	// "OK" or the name of a gRPC code.
+	// "OK", the name of a gRPC code, or "Started" for a call that is in progress or that a crash has interrupted.
 	Result string `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	Error  string `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
 	// The number of equal events within a second for which this one stands.
@@ -152,7 +152,7 @@ type ListAuditEventsRequest struct {
 	// The events are from since_unix_nanos on and, unless it is 0, before before_unix_nanos.
 	SinceUnixNanos  int64 `protobuf:"varint,2,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
 	BeforeUnixNanos int64 `protobuf:"varint,3,opt,name=before_unix_nanos,json=beforeUnixNanos,proto3" json:"before_unix_nanos,omitempty"`
-	// Reports only the called node.
+	// Reports only the called node, with its copies of the events of others.
 	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +279,95 @@ func (x *ListAuditEventsResponse) GetProblems() []string {
 	return nil
 }
 
+type StoreAuditCopiesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// One AuditEvent in JSON per line, as in the files of the audit log.
+	Lines         []byte `protobuf:"bytes,2,opt,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAuditCopiesRequest) Reset() {
+	*x = StoreAuditCopiesRequest{}
+	mi := &file_weir_v1_audit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAuditCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAuditCopiesRequest) ProtoMessage() {}
+
+func (x *StoreAuditCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_audit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAuditCopiesRequest.ProtoReflect.Descriptor instead.
+func (*StoreAuditCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_audit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoreAuditCopiesRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *StoreAuditCopiesRequest) GetLines() []byte {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type StoreAuditCopiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreAuditCopiesResponse) Reset() {
+	*x = StoreAuditCopiesResponse{}
+	mi := &file_weir_v1_audit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAuditCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAuditCopiesResponse) ProtoMessage() {}
+
+func (x *StoreAuditCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_audit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAuditCopiesResponse.ProtoReflect.Descriptor instead.
+func (*StoreAuditCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_audit_proto_rawDescGZIP(), []int{4}
+}
+
 var File_weir_v1_audit_proto protoreflect.FileDescriptor
 
 const file_weir_v1_audit_proto_rawDesc = "" +
@@ -305,7 +394,13 @@ const file_weir_v1_audit_proto_rawDesc = "" +
 	"\x17ListAuditEventsResponse\x12+\n" +
 	"\x06events\x18\x01 \x03(\v2\x13.weir.v1.AuditEventR\x06events\x123\n" +
 	"\x16next_before_unix_nanos\x18\x02 \x01(\x03R\x13nextBeforeUnixNanos\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblemsB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"C\n" +
+	"\x17StoreAuditCopiesRequest\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
+	"\x05lines\x18\x02 \x01(\fR\x05lines\"\x1a\n" +
+	"\x18StoreAuditCopiesResponse2k\n" +
+	"\x10AuditCopyService\x12W\n" +
+	"\x10StoreAuditCopies\x12 .weir.v1.StoreAuditCopiesRequest\x1a!.weir.v1.StoreAuditCopiesResponseB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
 
 var (
 	file_weir_v1_audit_proto_rawDescOnce sync.Once
@@ -319,16 +414,20 @@ func file_weir_v1_audit_proto_rawDescGZIP() []byte {
 	return file_weir_v1_audit_proto_rawDescData
 }
 
-var file_weir_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_weir_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_weir_v1_audit_proto_goTypes = []any{
-	(*AuditEvent)(nil),              // 0: weir.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),  // 1: weir.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil), // 2: weir.v1.ListAuditEventsResponse
+	(*AuditEvent)(nil),               // 0: weir.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),   // 1: weir.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),  // 2: weir.v1.ListAuditEventsResponse
+	(*StoreAuditCopiesRequest)(nil),  // 3: weir.v1.StoreAuditCopiesRequest
+	(*StoreAuditCopiesResponse)(nil), // 4: weir.v1.StoreAuditCopiesResponse
 }
 var file_weir_v1_audit_proto_depIdxs = []int32{
 	0, // 0: weir.v1.ListAuditEventsResponse.events:type_name -> weir.v1.AuditEvent
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
+	3, // 1: weir.v1.AuditCopyService.StoreAuditCopies:input_type -> weir.v1.StoreAuditCopiesRequest
+	4, // 2: weir.v1.AuditCopyService.StoreAuditCopies:output_type -> weir.v1.StoreAuditCopiesResponse
+	2, // [2:3] is the sub-list for method output_type
+	1, // [1:2] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -345,9 +444,9 @@ func file_weir_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_audit_proto_rawDesc), len(file_weir_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_weir_v1_audit_proto_goTypes,
 		DependencyIndexes: file_weir_v1_audit_proto_depIdxs,

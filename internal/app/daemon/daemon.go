@@ -183,6 +183,10 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	// The node does not wait for these goroutines, because a call to a hung directory cannot be interrupted.
 	go backups.Run(serveContext)
 	clientServer := newServer(host, settings, member, backups, certificates, notices, auditLog, logger)
+	servers.Go(func() error {
+		admin.CopyAuditEvents(serveContext, member, auditLog)
+		return nil
+	})
 	servers.Go(func() error { return clientServer.Serve(serveContext, grpcListener, httpListener) })
 	if kafkaListener != nil {
 		gateway := clientServer.NewGateway(host.Descriptors.KafkaConnections)
@@ -332,6 +336,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, backups
 		MaxHTTPConnections: host.Descriptors.HTTPConnections,
 		Logger:             logger,
 	})
+	weirv1.RegisterAuditCopyServiceServer(clientServer.GRPCServer(), admin.AuditCopyService{Log: auditLog})
 	member.Register(clientServer.GRPCServer())
 	return clientServer
 }

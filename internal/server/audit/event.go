@@ -31,6 +31,12 @@ const (
 // Kinds lists every Kind.
 var Kinds = []Kind{KindDestructive, KindTrim, KindChange, KindCursor, KindRefusal}
 
+// copiedKinds are those of which other nodes keep copies. A caller without a token must cause no work on another node.
+var copiedKinds = []Kind{KindDestructive, KindTrim, KindChange, KindCursor}
+
+// ResultStarted is the result of a change that is in progress, or that a crash has interrupted.
+const ResultStarted = "Started"
+
 const (
 	// maxDetailBytes and maxFieldBytes keep a page of events below weirv1.MaxMessageBytes.
 	maxDetailBytes = 2048
@@ -87,11 +93,31 @@ func shortenText(text string, maxBytes int) string {
 	return strings.Clone(RemoveSecrets(strings.ToValidUTF8(text, "?")))
 }
 
+// removeDuplicates keeps one element for each event, at the index of its first one. A result replaces ResultStarted.
+func removeDuplicates(events []*weirv1.AuditEvent) []*weirv1.AuditEvent {
+	type identity struct {
+		timeUnixNanos           int64
+		node, operation, detail string
+	}
+	indexes := make(map[identity]int, len(events))
+	distinct := events[:0]
+	for _, event := range events {
+		key := identity{event.TimeUnixNanos, event.Node, event.Operation, event.Detail}
+		if index, isFound := indexes[key]; !isFound {
+			indexes[key] = len(distinct)
+			distinct = append(distinct, event)
+		} else if distinct[index].Result == ResultStarted {
+			distinct[index] = event
+		}
+	}
+	return distinct
+}
+
 // MergePage adds the events and problems of other to page, and keeps the newest PageSize events. Events of one time stay
 // together, because a time is what separates two pages.
 func MergePage(page, other *weirv1.ListAuditEventsResponse) {
 	page.Problems = append(page.Problems, other.Problems...)
-	page.Events = append(page.Events, other.Events...)
+	page.Events = removeDuplicates(append(page.Events, other.Events...))
 	slices.SortStableFunc(page.Events, func(a, b *weirv1.AuditEvent) int {
 		return cmp.Or(cmp.Compare(b.TimeUnixNanos, a.TimeUnixNanos), strings.Compare(a.Node, b.Node))
 	})

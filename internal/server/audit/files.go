@@ -2,17 +2,19 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
-	// rotationBytes is the size from which a file replaces its predecessor at the next write.
+	// rotationBytes is the size from which the next write merges a file into its predecessor, which keeps as many bytes.
 	rotationBytes  = 2 << 20
 	previousSuffix = ".previous"
 )
@@ -22,25 +24,18 @@ const (
 type eventFiles struct {
 	fileSystem vfs.FS
 	path       string
+	// hasCopies means that the events come from other nodes, in any order.
+	hasCopies bool
 	// isEntryDurable means that the directory has been synced since the current file was created.
 	isEntryDurable bool
 }
 
 // appendEvents makes events durable, or fails and leaves none of them unless the disk refuses that too.
 func (f *eventFiles) appendEvents(events []*weirv1.AuditEvent) error {
-	// The first newline ends a line that a crash has torn.
-	lines := bytes.NewBufferString("\n")
-	encoder := json.NewEncoder(lines)
-	encoder.SetEscapeHTML(false)
-	for _, event := range events {
-		if err := encoder.Encode(event); err != nil {
-			return err
-		}
-	}
 	if info, err := f.fileSystem.Stat(f.path); err != nil || info.Size >= rotationBytes {
 		f.isEntryDurable = false
 		if err == nil {
-			if err := f.fileSystem.Rename(f.path, f.path+previousSuffix); err != nil {
+			if err := f.rotate(); err != nil {
 				return err
 			}
 		}
@@ -61,7 +56,28 @@ func (f *eventFiles) appendEvents(events []*weirv1.AuditEvent) error {
 		}
 		f.isEntryDurable = true
 	}
-	return appendDurably(file, lines.Bytes())
+	// The first newline ends a line that a crash has torn.
+	return appendDurably(file, append([]byte{'\n'}, encodeLines(events)...))
+}
+
+// rotate moves the latest distinct events of both files into the previous one.
+func (f *eventFiles) rotate() error {
+	lines, err := f.readLines()
+	if err != nil {
+		return err
+	}
+	events, _ := decodeLines(lines)
+	events = removeDuplicates(events)
+	if f.hasCopies {
+		slices.SortStableFunc(events, func(a, b *weirv1.AuditEvent) int { return cmp.Compare(a.TimeUnixNanos, b.TimeUnixNanos) })
+	}
+	lines = encodeLines(events)
+	excessBytes := max(len(lines)-rotationBytes, 0)
+	lines = lines[bytes.LastIndexByte(lines[:excessBytes], '\n')+1:]
+	if err := vfs.WriteFileAtomic(f.fileSystem, f.path+previousSuffix, lines); err != nil {
+		return err
+	}
+	return f.fileSystem.Remove(f.path)
 }
 
 // appendDurably omits the first byte of lines, a newline, unless file ends in a torn line.
@@ -94,6 +110,16 @@ func (f *eventFiles) readLines() (lines []byte, failure error) {
 		lines = append(append(lines, content...), '\n')
 	}
 	return lines, failure
+}
+
+func encodeLines(events []*weirv1.AuditEvent) []byte {
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	encoder.SetEscapeHTML(false)
+	for _, event := range events {
+		_ = encoder.Encode(event) // An event has only strings and integers.
+	}
+	return lines.Bytes()
 }
 
 func decodeLines(lines []byte) (events []*weirv1.AuditEvent, damagedCount int) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -140,5 +141,71 @@ func TestFailingDiskDelaysEventsWithinABoundedQueue(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		stored, _ := listEvents(t, openLog(disk), KindDestructive)
 		require.Equal(t, eventCount+1, sumCounts(stored))
+	})
+}
+
+func TestChangeIsListedOnceWithTheKindOfItsResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := openLog(vfs.NewMemFS())
+		defer log.Close()
+		log.BeginChange(KindDestructive, Event{Detail: "interrupted"})
+		log.BeginChange(KindDestructive, Event{Detail: "deleted"}).RecordResult(nil)
+		log.BeginChange(KindDestructive, Event{Detail: "absent"}).RecordResult(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "absent"))
+		log.BeginChange(KindDestructive, Event{Detail: "refused"}).RecordResult(errDenied)
+		var lines []string
+		for _, kind := range Kinds {
+			events, _ := listEvents(t, log, kind)
+			for _, event := range events {
+				lines = append(lines, event.Kind+" "+event.Detail+" "+event.Result)
+			}
+		}
+		require.Equal(t, []string{"destructive deleted OK", "destructive interrupted Started", "change absent NotFound"}, lines)
+	})
+}
+
+func TestSilentHolderDelaysNoRefusalAndAChangeOnlyUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := openLog(vfs.NewMemFS())
+		defer log.Close()
+		go log.CopyEvents(t.Context(), func(ctx context.Context, _ *weirv1.StoreAuditCopiesRequest) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		synctest.Wait()
+		startTime := time.Now()
+		log.Record(KindRefusal, Event{}, errDenied)
+		change := log.BeginChange(KindDestructive, Event{})
+		require.Zero(t, time.Since(startTime))
+		change.RecordResult(nil)
+		require.Equal(t, diskTimeout, time.Since(startTime))
+	})
+}
+
+func TestRepeatedOldCopiesDisplaceNoNewerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemFS()
+		holder := openLog(fileSystem)
+		storeCopies := func(firstTime int64, count int) {
+			var events []*weirv1.AuditEvent
+			for index := range int64(count) {
+				events = append(events, &weirv1.AuditEvent{
+					TimeUnixNanos: firstTime + index, Node: "n2", Kind: string(KindTrim), Detail: strings.Repeat("x", maxDetailBytes),
+				})
+			}
+			require.NoError(t, holder.StoreCopies(&weirv1.StoreAuditCopiesRequest{Kind: string(KindTrim), Lines: encodeLines(events)}))
+		}
+		const newestTime = 1e6
+		storeCopies(newestTime, 1)
+		for page := range int64(8) {
+			storeCopies(1+page%4*PageSize, PageSize)
+		}
+		events, problems := listEvents(t, openLog(fileSystem), KindTrim)
+		require.Empty(t, problems)
+		require.EqualValues(t, newestTime, events[0].TimeUnixNanos)
+		info, err := fileSystem.Stat("/data/audit/trim.copies.jsonl.previous")
+		require.NoError(t, err)
+		require.InDelta(t, rotationBytes, info.Size, 2*maxDetailBytes)
+		require.Error(t, holder.StoreCopies(&weirv1.StoreAuditCopiesRequest{Kind: string(KindRefusal)}))
+		require.Error(t, holder.StoreCopies(&weirv1.StoreAuditCopiesRequest{Kind: string(KindTrim), Lines: []byte("text\n")}))
 	})
 }

@@ -76,6 +76,21 @@ func (q *queue) addEvent(event Event) {
 	q.scheduleFlush()
 }
 
+// addCreatedEvents adds events that nothing changes any more, and reports whether the queue had room.
+func (q *queue) addCreatedEvents(events ...*weirv1.AuditEvent) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.queuedBytes >= maxQueuedBytes {
+		return false
+	}
+	q.events = append(q.events, events...)
+	for _, event := range events {
+		q.queuedBytes += event.SizeVT() + eventOverheadBytes
+	}
+	q.scheduleFlush()
+	return true
+}
+
 // scheduleFlush requires the mutex.
 func (q *queue) scheduleFlush() {
 	if q.timer != nil || q.isClosed || len(q.events) == 0 {
@@ -111,22 +126,23 @@ func (q *queue) useFiles(ctx context.Context, use func()) bool {
 	}
 }
 
-// flush waits up to diskTimeout for the queued events to be written.
-func (q *queue) flush() {
+// flush waits up to diskTimeout for the queued events to be written, and reports whether they are durable.
+func (q *queue) flush() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), diskTimeout)
 	defer cancel()
-	q.useFiles(ctx, q.writeEvents)
+	var isDurable bool
+	return q.useFiles(ctx, func() { isDurable = q.writeEvents() }) && isDurable
 }
 
 // writeEvents requires the disk slot.
-func (q *queue) writeEvents() {
+func (q *queue) writeEvents() (isDurable bool) {
 	q.mutex.Lock()
 	batch, batchBytes := slices.Clip(q.events), q.queuedBytes
 	clear(q.counted)
 	clear(q.originCounts)
 	q.mutex.Unlock()
 	if len(batch) == 0 {
-		return
+		return true
 	}
 	err := q.files.appendEvents(batch)
 	if err != nil {
@@ -137,7 +153,7 @@ func (q *queue) writeEvents() {
 	if err == nil {
 		q.events = slices.Clone(q.events[len(batch):])
 		q.queuedBytes -= batchBytes
-		return
+		return true
 	}
 	// While the disk fails, one event goes on counting the omitted ones, so that the queue stays bounded.
 	if last, key := batch[len(batch)-1], (Event{Operation: omittedOperation}); last.Operation == omittedOperation {
@@ -147,6 +163,7 @@ func (q *queue) writeEvents() {
 		}
 		q.counted[key] = last
 	}
+	return false
 }
 
 // readEvents returns the stored and the queued events, and whatever it could read beside an error.
