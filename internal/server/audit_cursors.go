@@ -43,19 +43,34 @@ func (s *logService) updateCursor(
 	if err := s.cluster.Catalog().CheckCursorName("cursor", update.Name); err != nil {
 		return 0, err
 	}
-	var formerOffset atomic.Pointer[uint64]
-	update.OnRewind = func(offset uint64) { formerOffset.Store(&offset) }
+	var isRewind atomic.Bool
+	callResult := make(chan error, 1)
+	recorded := make(chan struct{})
+	update.OnRewind = func(formerOffset uint64) {
+		isRewind.Store(true)
+		// The start is written while the update commits. Waiting for it would let a consumer's updates outdate the fencing token.
+		go func() {
+			defer close(recorded)
+			change := s.audit.BeginChange(audit.KindCursor, s.describeRewind(ctx, logName, &update, formerOffset))
+			change.RecordResult(convertCallError(s.cluster.Catalog(), <-callResult))
+		}()
+	}
 	nextToken, err = localNode.UpdateCursor(ctx, update)
-	if former := formerOffset.Load(); former != nil {
-		event := audit.Event{
-			Origin: s.findCursorOrigin(ctx), Operation: weirv1.LogService_DeleteCursor_FullMethodName,
-			Detail: fmt.Sprintf("cursor %q of log %q at offset %d", update.Name, logName, *former),
-		}
-		if update.Offset != nil {
-			event.Operation = weirv1.LogService_SetCursor_FullMethodName
-			event.Detail += fmt.Sprintf(" moves back to %d", *update.Offset)
-		}
-		s.audit.Record(audit.KindCursor, event, convertCallError(s.cluster.Catalog(), err))
+	callResult <- err
+	if isRewind.Load() {
+		<-recorded
 	}
 	return nextToken, err
+}
+
+func (s *logService) describeRewind(ctx context.Context, logName string, update *node.CursorUpdate, formerOffset uint64) audit.Event {
+	event := audit.Event{
+		Origin: s.findCursorOrigin(ctx), Operation: weirv1.LogService_DeleteCursor_FullMethodName,
+		Detail: fmt.Sprintf("cursor %q of log %q at offset %d", update.Name, logName, formerOffset),
+	}
+	if update.Offset != nil {
+		event.Operation = weirv1.LogService_SetCursor_FullMethodName
+		event.Detail += fmt.Sprintf(" moves back to %d", *update.Offset)
+	}
+	return event
 }

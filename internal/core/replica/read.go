@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
@@ -132,9 +133,28 @@ func (r *Replica) getUnappliedEntry(position int) checkpoint.CommittedEntry {
 // Cursors returns a copy of the committed cursors.
 func (r *Replica) Cursors() map[string]uint64 { return r.state.Cursors() }
 
-// FindCursor returns the offset of the cursor name, in the same state as Cursors.
-func (r *Replica) FindCursor(name string) (offset uint64, exists bool) {
-	return r.state.FindCursor(name)
+// FindHighestCursorOffset returns the highest offset that the cursor name can have before the next proposal takes effect:
+// the committed one, or that of an update in flight whose payload is in memory.
+func (r *Replica) FindHighestCursorOffset(name string) (offset uint64, exists bool) {
+	offset, exists = r.state.FindCursor(name)
+	addEntry := func(data []byte) {
+		var payload sequencer.Payload
+		if payload.Decode(data) != nil || payload.Command != sequencer.CommandSetCursor {
+			return
+		}
+		if updatedName, _ := payload.SplitCursor(); string(updatedName) == name {
+			offset, exists = max(offset, payload.ExpectedOffset), true
+		}
+	}
+	for index := max(r.sequencedIndex+1, r.core.FirstIndex()); index <= r.core.LastIndex(); index++ {
+		if entry := r.core.Entry(index); entry.Kind == raft.EntryClient && !entry.IsEvicted() {
+			addEntry(entry.Data)
+		}
+	}
+	for position := range r.admission.waiting.length {
+		addEntry(r.admission.waiting.get(position).data)
+	}
+	return offset, exists
 }
 
 // CursorRevision returns the revision of the cursor name, in the same state as Cursors.

@@ -27,8 +27,8 @@ type CursorUpdate struct {
 	RecoveryGeneration *uint32
 	// Producer, if not nil, makes a retry take no second effect.
 	Producer *weirv1.Producer
-	// OnRewind, if not nil, gets the committed offset of a cursor whose deletion or move to a lower offset has been proposed.
-	// It runs on the shard, and must not block.
+	// OnRewind, if not nil, gets the offset, committed or in flight, of a cursor whose deletion or move to a lower offset has
+	// been proposed. It runs on the shard, at most once, and must not block.
 	OnRewind func(formerOffset uint64)
 }
 
@@ -109,7 +109,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if !isAdmitted {
 		return errOverloaded
 	}
-	former, exists := hosted.replica.FindCursor(update.Name)
+	former, exists := hosted.replica.FindHighestCursorOffset(update.Name)
 	if exists && update.OnRewind != nil && (update.Offset == nil || *update.Offset < former) {
 		update.OnRewind(former)
 	}

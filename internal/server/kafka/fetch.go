@@ -51,6 +51,10 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 		response.ErrorCode = kerr.FetchSessionIDNotFound.Code
 		return response
 	}
+	if !s.config.Gateway.Guard.WaitForRequest(ctx, sender.caller) {
+		response.ErrorCode = kerr.RequestTimedOut.Code
+		return response
+	}
 	fetch := &fetchCall{
 		server: s, node: sender.node, state: s.config.Cluster.Catalog(), version: request.Version,
 		borrowedBuffers: sender.borrowedBuffers, readAheads: sender.readAheads,

@@ -1,13 +1,19 @@
 package security
 
 import (
+	"context"
 	"math"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
+
+// minPollInterval bounds the CPU time of a request that waits for its rate limit.
+const minPollInterval = 10 * time.Millisecond
 
 // RateLimiters holds the token buckets of the tokens that have a rate limit and were used. The zero value is empty.
 type RateLimiters struct {
@@ -22,6 +28,18 @@ type RateLimiters struct {
 // save up the requests of one second.
 func (g *Guard) AllowRequest(caller Caller) bool {
 	return caller.token == nil || g.rates.AllowRequest(caller.token, g.source.Catalog())
+}
+
+// WaitForRequest is AllowRequest for a protocol that cannot refuse. It returns false if ctx ends first. It reserves nothing
+// while it waits, because that would leave the token's other calls no share.
+func (g *Guard) WaitForRequest(ctx context.Context, caller Caller) bool {
+	for !g.AllowRequest(caller) {
+		timer.Wait(ctx, max(time.Second/time.Duration(caller.token.RateLimit), minPollInterval))
+		if ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // AllowRequest is that of Guard for token, which may be nil.

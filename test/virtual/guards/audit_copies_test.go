@@ -3,7 +3,6 @@ package guards
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -17,17 +16,21 @@ import (
 
 var deletionLines = []string{`token:admin DeleteLog OK {"name":"obsolete"}`}
 
-func deleteObsoleteLog(t *testing.T, c *virtual.Cluster, recorder *virtual.Node) {
-	c.CreateLogs(1, "obsolete")
-	_, err := recorder.Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "obsolete"})
-	require.NoError(t, err)
-}
-
 func replaceDisk(c *virtual.Cluster, n *virtual.Node) {
 	n.Kill()
 	n.Disk = disk.New()
 	n.Start()
 	c.WaitUntilHealthy()
+}
+
+func waitForNodeCount(c *virtual.Cluster, n *virtual.Node, expectedCount int) {
+	c.WaitUntil("the cluster has the expected nodes", func(ctx context.Context) error {
+		listing, err := n.Admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
+		if err == nil && len(listing.Nodes) != expectedCount {
+			return fmt.Errorf("nodes=%v, expectedCount=%d", listing.Nodes, expectedCount)
+		}
+		return err
+	})
 }
 
 func TestAuditEventSurvivesTheLossOfOneDisk(t *testing.T) {
@@ -48,20 +51,16 @@ func TestAuditEventSurvivesTheLossOfOneDisk(t *testing.T) {
 func TestAuditEventSurvivesTheDecommissioningOfEveryNode(t *testing.T) {
 	virtual.Run(t, virtual.Options{IsSecure: true, NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		current := c.Nodes[0]
-		deleteObsoleteLog(t, c, current)
+		c.CreateLogs(1, "obsolete")
+		_, err := current.Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: "obsolete"})
+		require.NoError(t, err)
 		for range 2 {
 			successor := c.AddNode()
 			successor.Start()
-			c.WaitUntilHealthy()
+			waitForNodeCount(c, current, 2)
 			_, err := current.Admin.DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: current.Name})
 			require.NoError(t, err)
-			c.WaitUntil("the node has left", func(ctx context.Context) error {
-				listing, err := successor.Admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
-				if err == nil && len(listing.Nodes) > 1 {
-					return fmt.Errorf("nodes=%v", listing.Nodes)
-				}
-				return err
-			})
+			waitForNodeCount(c, successor, 1)
 			require.Subset(t, listAuditLines(t, successor, "destructive"),
 				append(deletionLines, fmt.Sprintf(`token:admin DecommissionNode OK {"node":%q}`, current.Name)))
 			current.Kill()
@@ -105,7 +104,7 @@ func TestCrashKeepsTheEventOfTheChangeThatItInterrupts(t *testing.T) {
 			}
 			return err
 		})
-		for _, n := range slices.Backward(c.Nodes) {
+		for _, n := range c.Nodes {
 			n.LosePower()
 		}
 		for _, n := range c.Nodes {
