@@ -49,7 +49,7 @@ var (
 
 // expectedAccess is keyed by the name of a gRPC method or service, or by the pattern of an HTTP route.
 var expectedAccess = map[string][]string{
-	"ClusterService": nodesOnly, "InitCluster": nodesOnly,
+	"ClusterService": nodesOnly, "AuditCopyService": nodesOnly, "InitCluster": nodesOnly,
 
 	"Append": appenders, "Read": readers, "Tail": readers, "LookupKey": readers,
 	"SetCursor": cursorWriters, "GetCursor": readers, "ListCursors": readers, "DeleteCursor": cursorWriters,

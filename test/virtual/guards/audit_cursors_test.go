@@ -8,6 +8,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -17,8 +18,8 @@ import (
 const peerDelay = 20 * time.Millisecond
 
 // runWithDistantFollowers gives run a log with ten records, whose entries take peerDelay to reach a follower.
-func runWithDistantFollowers(t *testing.T, run func(t *testing.T, c *virtual.Cluster, leader *virtual.Node)) {
-	virtual.Run(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
+func runWithDistantFollowers(t *testing.T, version ids.ClusterVersion, run func(t *testing.T, c *virtual.Cluster, leader *virtual.Node)) {
+	virtual.Run(t, virtual.Options{IsSecure: true, GetVersionLimit: func() ids.ClusterVersion { return version }}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, logName)
 		_, err := c.Client.Append(t.Context(), logName, make([]client.Record, 10)...)
 		require.NoError(t, err)
@@ -37,7 +38,7 @@ func setCursor(t *testing.T, n *virtual.Node, offset uint64) error {
 }
 
 func TestRewindAgainstAnUpdateInFlightIsAudited(t *testing.T) {
-	runWithDistantFollowers(t, func(t *testing.T, _ *virtual.Cluster, leader *virtual.Node) {
+	runWithDistantFollowers(t, ids.ClusterVersion5, func(t *testing.T, _ *virtual.Cluster, leader *virtual.Node) {
 		advance := make(chan error, 1)
 		go func() { advance <- setCursor(t, leader, 9) }()
 		time.Sleep(peerDelay / 2)
@@ -67,19 +68,14 @@ func crashDuringRewind(t *testing.T, c *virtual.Cluster, leader *virtual.Node) [
 var interruptedRewindLines = []string{`token:admin SetCursor Started cursor "ledger" of log "payments" at offset 2 moves back to 1`}
 
 func TestCrashKeepsTheEventOfARewindThatWaitsForItsCommit(t *testing.T) {
-	runWithDistantFollowers(t, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+	runWithDistantFollowers(t, ids.ClusterVersion5, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		require.Equal(t, interruptedRewindLines, crashDuringRewind(t, c, leader))
 	})
 }
 
 func TestCrashKeepsTheEventOfARewindThatCommitsBeforeAnyDiskHasIt(t *testing.T) {
-	runWithDistantFollowers(t, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
-		// The first copy needs a TLS handshake, because the idle connections have closed.
-		others := virtual.ListNames(c.ListOthers(leader)...)
-		c.Network.SetLinks([]string{leader.Name}, others, network.Conditions{})
-		time.Sleep(time.Minute)
-		c.Network.SetLinks([]string{leader.Name}, others, network.Conditions{Delay: peerDelay})
-		require.NoError(t, setCursor(t, leader, 2))
+	// The cluster version stands for any reason why no copy arrives.
+	runWithDistantFollowers(t, ids.ClusterVersion4, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		leader.Disk.SetSpeed(disk.Speed{SyncLatency: 10 * peerDelay})
 		lines := crashDuringRewind(t, c, leader)
 		knownbug.ExpectFailure(t, "audit-gaps", func(t require.TestingT) { require.Equal(t, interruptedRewindLines, lines) })
