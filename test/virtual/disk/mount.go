@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // ErrUnmounted is the result of every operation after Mount.Close.
@@ -27,8 +28,8 @@ type Mount struct {
 	files *vfs.MemFS
 	hooks Hooks
 
-	// mutex is held during each operation on files, so that none follows Close.
-	mutex              sync.Mutex
+	// mutex is held during each operation on files, so that none follows Close. A hook of files may block with it.
+	mutex              iolock.Mutex
 	resumed            sync.Cond
 	isFrozen, isClosed bool
 	locks              []io.Closer

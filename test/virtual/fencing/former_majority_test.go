@@ -3,6 +3,7 @@ package fencing
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -61,7 +62,7 @@ func TestRecoveryKeepsTheRecordsOfAMajorityThatReturnsDuringItsCommit(t *testing
 		healNetwork := sync.OnceFunc(f.Network.Heal)
 		for _, node := range catalogNodes {
 			node.ObserveWrites(func(write disk.Write) {
-				if bytes.Contains(write.Data, []byte(testLog)) {
+				if strings.Contains(write.Path, "/wal/") && bytes.Contains(write.Data, []byte(testLog)) {
 					healNetwork()
 				}
 			})

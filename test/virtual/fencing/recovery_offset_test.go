@@ -3,6 +3,7 @@ package fencing
 import (
 	"bytes"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -119,7 +120,7 @@ func TestRecoveryRefusesAStoreThatShrinksDuringItsCommit(t *testing.T) {
 		truncateStore := sync.OnceFunc(func() { assert.NoError(t, vfs.WriteFile(holder.Disk.Files(), segmentPath, nil)) })
 		for _, node := range f.ListOthers(holder) {
 			node.ObserveWrites(func(write disk.Write) {
-				if bytes.Contains(write.Data, []byte(unreplicatedLog)) {
+				if strings.Contains(write.Path, "/wal/") && bytes.Contains(write.Data, []byte(unreplicatedLog)) {
 					truncateStore()
 				}
 			})
