@@ -177,11 +177,14 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [audit-2: an idle log never expired if its leader changed more often than its retention age](bug-audit-2-idle-log-never-expires.md)
 - [audit-3: a new `Tail` of an existing log gets `NOT_FOUND`](bug-audit-3-new-tail.md)
 - [audit-4: a snapshot needs twice the retention](bug-audit-4-snapshot-space.md)
+- [audit-gaps: rewinds and interrupted changes without an event, and fetches without a rate limit](bug-audit-gaps.md)
+- [audit-on-one-disk: audit events left with their node](bug-audit-on-one-disk.md)
 - [backups-1: a restore discards a WAL because one log has changed its replicas](bug-backups-1-discarded-wal.md)
 - [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
 - [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
 - [backups-4: v0.2.0 discards the WAL of a node that has been suspect](bug-backups-4-downgrade.md)
 - [backups-6: an earlier recovery beats a later one of a copy of v0.2.0](bug-backups-6-version-2-recovery.md)
+- [blocked-panic: a node that panics while its stderr is full hangs](bug-blocked-panic.md)
 - [broker-1, broker-2: a refused change of a topic had taken effect](bug-broker-1-partial-topic-deletion.md)
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic](bug-broker-4-recreated-topic.md)
@@ -374,6 +377,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [ledgercheck-2: a recovery from a replica on loan dropped the uploaded history](bug-ledgercheck-2-recovery-from-a-loan.md)
 - [limits-2: records wait 13 s after a node's return](bug-limits-2-two-rounds.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [memory-outside-shares: some buffers belong to no share of the memory limit](bug-memory-outside-shares.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
@@ -478,6 +482,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [scale-2: one log at 40 MB/s outruns its backup](bug-scale-2-busy-log.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
+- [silent-exit: a node ended without a message](bug-silent-exit.md)
 - [silent-original: a copy deleted the evicted records of its stopped original](bug-silent-original.md)
 - [status-follower-port: the status calls a log unavailable whose follower has no reachable gRPC port](bug-status-follower-port.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
