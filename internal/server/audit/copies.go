@@ -14,6 +14,8 @@ import (
 const (
 	sendTimeout   = 5 * time.Second
 	retryInterval = time.Second
+	// maxBackoff bounds the delay of a history that keeps failing, as for a file that cannot be read.
+	maxBackoff = time.Minute
 )
 
 // SendFunc passes request to the StoreCopies of another node.
@@ -136,6 +138,7 @@ func (s *sender) sendNewEvents(ctx context.Context, kind Kind) {
 
 // repairCopies sends the history of kind whenever the other node may lack a part of it.
 func (s *sender) repairCopies(ctx context.Context, kind Kind) {
+	var backoff time.Duration
 	for {
 		select {
 		case <-s.streams[kind].isIncomplete:
@@ -143,9 +146,12 @@ func (s *sender) repairCopies(ctx context.Context, kind Kind) {
 			return
 		}
 		if s.sendHistory(ctx, kind) == nil {
+			backoff = 0
 			continue
 		}
 		s.streams[kind].markIncomplete()
+		timer.Wait(ctx, backoff)
+		backoff = min(2*backoff+retryInterval, maxBackoff)
 		// An empty request saves reading the files for a node that takes none.
 		for isAvailable := false; !isAvailable && ctx.Err() == nil; {
 			timer.Wait(ctx, retryInterval)

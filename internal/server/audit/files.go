@@ -64,7 +64,8 @@ func (f *eventFiles) appendEvents(events []*weirv1.AuditEvent) error {
 func (f *eventFiles) rotate() error {
 	lines, err := f.readLines()
 	if err != nil {
-		return err
+		// A file that cannot be read must not stop the writes.
+		return f.fileSystem.Rename(f.path, f.path+previousSuffix)
 	}
 	events, _ := decodeLines(lines)
 	events = removeDuplicates(events)

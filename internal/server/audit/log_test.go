@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -207,5 +209,34 @@ func TestRepeatedOldCopiesDisplaceNoNewerOne(t *testing.T) {
 		require.InDelta(t, rotationBytes, info.Size, 2*maxDetailBytes)
 		require.Error(t, holder.StoreCopies(&weirv1.StoreAuditCopiesRequest{Kind: string(KindRefusal)}))
 		require.Error(t, holder.StoreCopies(&weirv1.StoreAuditCopiesRequest{Kind: string(KindTrim), Lines: []byte("text\n")}))
+	})
+}
+
+func TestUnreadableFileStopsNoWriteAndFloodsNoHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const path = "/data/audit/destructive.jsonl"
+		fileSystem := vfs.NewMemFS()
+		require.NoError(t, vfs.CreateDirectory(fileSystem, "/data/audit"))
+		require.NoError(t, vfs.WriteFile(fileSystem, path, []byte(strings.Repeat(" ", rotationBytes))))
+		require.NoError(t, vfs.WriteFile(fileSystem, path+previousSuffix, []byte("\n")))
+		fileSystem.SetHook(func(operation vfs.Operation, usedPath string) error {
+			if operation == vfs.OpRead && usedPath == path+previousSuffix {
+				return syscall.EIO
+			}
+			return nil
+		})
+		log := openLog(fileSystem)
+		defer log.Close()
+		log.Record(KindDestructive, Event{Detail: "deletion"}, nil)
+		stored, _ := listEvents(t, openLog(fileSystem), KindDestructive)
+		require.Len(t, stored, 1)
+
+		var historyCount atomic.Int64
+		go log.CopyEvents(t.Context(), func(_ context.Context, request *weirv1.StoreAuditCopiesRequest) error {
+			historyCount.Add(int64(min(len(request.Lines), 1)))
+			return nil
+		})
+		time.Sleep(10 * maxBackoff)
+		require.InDelta(t, 15, historyCount.Load(), 5)
 	})
 }
