@@ -50,6 +50,8 @@ type copyEvidence struct {
 	firstOffset              uint64
 	uploads                  []sequencer.UploadedHistory
 	isDiverged, isIncomplete bool
+	// hasLastFrame means that some voter has the last frame of the store on its disk.
+	hasLastFrame bool
 }
 
 // releaser is the state of the job. One goroutine owns it.
@@ -149,6 +151,7 @@ func (r *releaser) collectEvidence(log *catalog.Log, held *heldStore, answers ma
 				evidence.commonStart = answer.Start
 			}
 		}
+		evidence.hasLastFrame = evidence.hasLastFrame || answer.Start.Byte < held.getEnd().Byte
 		evidence.isDiverged = evidence.isDiverged || answer.IsDiverged
 		evidence.firstOffset = max(evidence.firstOffset, answer.FirstOffset)
 		if findHistoriesEnd(answer.Uploads) > findHistoriesEnd(evidence.uploads) {
@@ -167,9 +170,14 @@ func findHistoriesEnd(histories []sequencer.UploadedHistory) (endByte uint64) {
 	return endByte
 }
 
-// mayBeLost reports whether a forced recovery of log may have given up records of a store that ends at endOffset.
-func mayBeLost(log *catalog.Log, endOffset uint64) bool {
-	return len(log.Recoveries) > 0 && slices.Min(log.ListRecoveryOffsets()) < endOffset && endOffset <= log.MinOffset()
+// mayBeLost reports whether a forced recovery of log may have given up records of held. A voter that has its last frame shows that it is of
+// the present history, of which a recovery can have lost only a prefix.
+func mayBeLost(log *catalog.Log, held *heldStore, evidence copyEvidence) bool {
+	startOffset, endOffset := held.Extents[0].Start.Offset, held.getEnd().Offset
+	return slices.ContainsFunc(log.Recoveries, func(recovery catalog.Recovery) bool {
+		hasEnded := recovery.Offset < endOffset && endOffset <= cmp.Or(recovery.ResumeOffset, log.MinOffset())
+		return hasEnded && (!evidence.hasLastFrame || startOffset < recovery.LostPrefixEnd)
+	})
 }
 
 // proveCopies reports whether held may be removed. It returns no error while it only waits for a voter or an upload.
@@ -179,7 +187,7 @@ func (r *releaser) proveCopies(ctx context.Context, log *catalog.Log, held *held
 		return true, nil
 	}
 	// Such frames must not replace an object, and a first offset beyond them proves no trim.
-	if evidence.isDiverged || mayBeLost(log, held.getEnd().Offset) {
+	if evidence.isDiverged || mayBeLost(log, held, evidence) {
 		if evidence.isIncomplete {
 			return false, nil
 		}

@@ -115,6 +115,7 @@ func (r *round) adoptState(state *catalog.State) {
 		}
 	}
 	for id := range state.ListChangedLogs(r.state) {
+		r.forgetArchiveReports(r.state.Log(id), state)
 		r.wakeDormantLog(id) // This needs the former entry.
 		if log := r.awakeLogs[id]; log != nil {
 			log.Log = state.Log(id)

@@ -30,7 +30,7 @@ type nodeHistory struct {
 	// The replicas of isLost nodes must be replaced.
 	isAvailable, isStable, isLost bool
 
-	// hasNoArchives means that the node's last report of its archives had none, and that no forced operation has
+	// hasNoArchives means that the node's last report of its archives had none, and that no forced operation or removal of its replica has
 	// followed it. archivesReportedAt is the time of that report, or else that at which the controller learned of the node.
 	hasNoArchives      bool
 	archivesReportedAt time.Duration
@@ -176,5 +176,18 @@ func (n *nodeHistory) recordFailure(now time.Duration, isCommon bool) {
 		n.holdDown = min(2*n.holdDown, maxHoldDown)
 	default:
 		n.hasFailed = true
+	}
+}
+
+// forgetArchiveReports concerns the nodes of the replicas of former, which may be nil, that state has removed. Each may now hold its store.
+// An unreachable one could neither check nor report that.
+func (r *round) forgetArchiveReports(former *catalog.Log, state *catalog.State) {
+	if former == nil {
+		return
+	}
+	for replica := range former.Replicas() {
+		if node := r.getNode(replica.Node()); node.isReachable && state.IsReplicaRemoved(former.ID, replica) {
+			node.hasNoArchives = false
+		}
 	}
 }

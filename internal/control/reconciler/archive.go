@@ -71,7 +71,8 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 
 // updateArchivePending sets IsArchivePending, given the number of replicas that are still to be archived.
 func (r *reconciler) updateArchivePending(replicaCount int) {
-	r.IsArchivePending.Store(replicaCount > 0 || r.isMoveDeferred || (len(r.Identity.FormerDisks) > 0 && !r.hasRemovedOrphans))
+	hasOrphans := !r.hasRemovedOrphans && (len(r.Identity.FormerDisks) > 0 || len(r.Node.ListUnhostedLogs()) > 0)
+	r.IsArchivePending.Store(replicaCount > 0 || r.isMoveDeferred || hasOrphans)
 }
 
 // hasOtherHistory reports whether the hosted replicas belong to another history of the catalog than state. The WAL tells

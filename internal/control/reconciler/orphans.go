@@ -47,8 +47,9 @@ func (r *reconciler) removeUnusedFiles(ctx context.Context) error {
 		return err
 	}
 	r.hasRemovedOrphans = true
+	err := r.Node.RemoveOrphans()
 	r.updateArchivePending(len(r.archiveErrors))
-	return r.Node.RemoveOrphans()
+	return err
 }
 
 // listUnprovenOrphans returns the stores without a replica for which the catalog proves neither a finished move nor a

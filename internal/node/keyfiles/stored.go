@@ -8,8 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"math"
+	"path/filepath"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/replica"

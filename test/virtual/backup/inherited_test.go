@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 // setLimit restarts node with another --local-history-bytes.
@@ -87,7 +88,38 @@ func TestTailKeepsTheInheritedSegmentsAfterALostOne(t *testing.T) {
 }
 
 // An operator erases a decommissioned node.
+func TestMoveOfAnIdleRestoredLogArchivesNothing(t *testing.T) {
+	runWithEviction(t, virtual.Options{NodeCount: 4}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 2)
+		verifyBackup(t, c)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "first"})
+		appendHistory(t, c, "first", 2)
+		verifyBackup(t, c)
+		restartWithLimit(c, keepAllBytes)
+		time.Sleep(maxLoss)
+		restore(t, c, &weirv1.RestoreRequest{Log: "first", NewName: "second"})
+		time.Sleep(time.Minute)
+		replicas := c.FindReplicas("second")
+		target := c.ListOthers(replicas...)[0]
+		setLimit(target, 0)
+		c.WaitUntilHealthy()
+		_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "second", FromNode: replicas[2].Name, ToNode: target.Name})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		status, err := replicas[2].Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		require.Empty(t, status.Status.Archives)
+	})
+}
+
 func TestDecommissioningWaitsForTheCheckOfItsObjects(t *testing.T) {
+	for _, syncDelay := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(fmt.Sprint("syncDelay=", syncDelay), func(t *testing.T) { testDecommissioningWithADamagedObject(t, syncDelay) })
+	}
+}
+
+func testDecommissioningWithADamagedObject(t *testing.T, syncDelay time.Duration) {
 	runWithEviction(t, virtual.Options{NodeCount: 4}, 0, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(3, "log")
 		node := c.FindReplicas("log")[2]
@@ -96,6 +128,9 @@ func TestDecommissioningWaitsForTheCheckOfItsObjects(t *testing.T) {
 		expected := readRecords(t, c, "log")
 		damageSegmentObject(t, c, "log", 1)
 		c.ObjectStore.SetFault(rejectSegmentWrites)
+		if syncDelay > 0 {
+			node.Disk.SetSpeed(disk.Speed{SyncLatency: syncDelay})
+		}
 		_, err := c.Admin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: node.Name})
 		require.NoError(t, err)
 		checkRemoval := func(ctx context.Context) error {
