@@ -147,6 +147,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Long fault runs and the membership targets](fault-runs.md)
 - [The whole target as one scenario, and the duration of the tests](whole-target.md)
 - [Tests that failed only under load](test-scheduling.md)
+- [CI on 8 cores](ci-split.md)
 - [The bug scripts of v0.3.0 on the new formats](regression-scripts.md)
 
 ## Reviews
@@ -279,6 +280,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [equal-batch: a new KafkaJS batch is acknowledged as the retry of an equal one](bug-equal-batch-false-retry.md)
 - [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
 - [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
+- [extra-connection: a test counted connections during a renewal of the standby](bug-extra-connection-standby-renewal.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [field-2: a node never joins through a DNS name of several addresses](bug-field-2-join-name.md)
 - [A recovery under `--throttle-writers` never ended (flakes-1)](bug-flakes-1-throttle-between-rounds.md)
@@ -494,6 +496,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [space-2: intact records after unrepaired damage are unreadable](bug-space-2-records-behind-damage.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
 - [static-member: the only static librdkafka member is fenced](bug-static-member-fenced.md)
+- [stopped-clock: the watchdog of virtual time took a busy machine for a deadlock](bug-stopped-clock-starved-bubble.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)

@@ -31,3 +31,20 @@ The false verdicts above, each of which moves a node's leaders. The estimate is 
 ## Tests
 
 `TestOnlyLossTowardsMostPeersCounts` has the new estimates, 24 and 19 for 22 and 18. The test that found the bug is unchanged.
+
+## A second attempt, not landed
+
+In 150 further runs no verdict was late. Half came within 1.3 s, and the latest after 1.88 s. The two latest had 13 and 14 retransmissions in
+their first second, where 25 are expected. The verdict follows 0.8 s after the estimate reaches 1.5%, so the remaining cause is the small sample.
+
+A model of the meter and the classifier, with the recorded rates of segments, compared these options. Its tail is lighter than that of the runs.
+
+| Rule | Late verdicts in 100,000 | False verdicts after 200 ms of 10% loss | Median verdict at a tenth of the traffic |
+|---|---|---|---|
+| Unchanged | 11 to 42 | 3% | 2.5 s |
+| An onset of 500 ms | 0 | 41% | |
+| Evidence in proportion to the estimate | 1 to 3 | 15 to 25% | |
+| `lossDecay` 0.8; 0.75 | 12; 9 | 1.3%; 0.1% | 3.3; 4.4 s |
+| An onset of 500 ms that counts only intervals with a new retransmission | 2 | 0 | Not modelled |
+
+The first three trade one error for another. The last is the one to build: it needs the meter to tell the classifier of each new retransmission.

@@ -18,3 +18,8 @@ That is from reading the runtime. [Go issue 78156](https://github.com/golang/go/
 
 `TestKafkaJSFindsACoordinatorAfterALongSplit` crashed in `SlotLock` too, about once in 30 runs, below `runtime.(*timer).modify`. gRPC's idle timers then restart with
 a duration of 0, which runs them at once. `.ci/run` recognizes that caller as well.
+
+## A third caller
+
+`TestRepairEndsHoweverBusyTheCatalogIs` crashed in the sanitizer's `StackDepotBase::Put`, below `synctest.Run`, whose goroutine runs the bubble's other timers.
+Its stack names no timer. A fault in Go code is a panic, so the scripts now take any bare `SIGSEGV` for this crash.
