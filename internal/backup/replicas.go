@@ -3,6 +3,7 @@ package backup
 // This file gives the first replicas of a restored log their state.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,7 +132,8 @@ func (s *restorer) restoreLogs(ctx context.Context, local *node.Node, logs []*ca
 	progressTime := s.progressTime.Load()
 	s.hasTimedOut = progressTime != nil && time.Since(*progressTime) >= keyReaderTimeout
 	var group errgroup.Group
-	group.SetLimit(restoreConcurrency)
+	// Each replica has a key file open while it waits for its requests.
+	group.SetLimit(min(restoreConcurrency, cmp.Or(s.stores.MaxRequests, restoreConcurrency)))
 	readers := semaphore.NewWeighted(int64(s.computeReaderCount()) * readerBytes)
 	for _, log := range logs {
 		group.Go(func() error {

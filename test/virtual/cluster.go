@@ -52,6 +52,8 @@ type Options struct {
 	OnFileCreation func(nodeName string, nodeDisk *disk.Disk, path string)
 	// HasBackup gives the nodes Cluster.ObjectStore as their --object-store.
 	HasBackup bool
+	// ObjectStoreRequests is that of filelimit.Budget for every node.
+	ObjectStoreRequests int
 	// Configure, if not nil, changes the settings of each new node.
 	Configure func(*config.Node)
 }

@@ -164,6 +164,7 @@ func (n *Node) startProcess(settings config.Node) {
 		Exit:  func() { n.handleExit(p, nil) },
 		Abort: func() { n.handleExit(p, errStopTimeout) },
 	}
+	host.Descriptors.ObjectStoreRequests = n.cluster.options.ObjectStoreRequests
 	if n.LookupHost != nil {
 		resolving := socket.NewResolvingNetwork(p.sockets, n.LookupHost)
 		host.Network, host.LookupHost = resolving, resolving.LookupHost
