@@ -17,19 +17,6 @@ import (
 // unfencedHeader marks a forwarded SetCursor whose fencing token is from the forwarding node, because its client has sent none.
 const unfencedHeader = "weir-unfenced"
 
-// checkCursorAdvance refuses to lower a cursor. Without a fencing token, a rewind equals an update that the network has delayed.
-func checkCursorAdvance(ctx context.Context, localNode Node, log ids.LogID, request *weirv1.SetCursorRequest) error {
-	cursors, err := localNode.ListCursors(ctx, log)
-	for _, cursor := range cursors {
-		if cursor.Name == request.Name && cursor.Offset > request.Offset {
-			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
-				"cursor %q is at offset %d; moving it back to offset=%d needs a fencing_token: send 0, and then the token of that error",
-				request.Name, cursor.Offset, request.Offset)
-		}
-	}
-	return err
-}
-
 func (s *logService) SetCursor(
 	ctx context.Context, request *weirv1.SetCursorRequest,
 ) (*weirv1.SetCursorResponse, error) {
@@ -45,22 +32,20 @@ func (s *logService) SetCursor(
 			return nil, err
 		}
 		// The token 0 only fetches the current one.
-		if isUnfenced && (request.FencingToken == nil || *request.FencingToken != 0) {
-			if err := checkCursorAdvance(ctx, localNode, log, request); err != nil {
-				return nil, err
-			}
-		}
+		refusesRewind := isUnfenced && (request.FencingToken == nil || *request.FencingToken != 0)
 		offset := request.Offset
-		if s.isCreationOffset(log, offset) {
-			// A log without records takes only 0, which stays its start if a record arrives meanwhile.
+		// The read also confirms that the node leads, and has sequenced the updates of earlier leaders.
+		if isCreationOffset := s.isCreationOffset(log, offset); isCreationOffset || refusesRewind {
 			position, err := localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})
 			if err != nil {
 				return nil, err
+			} else if isCreationOffset {
+				// A log without records takes only 0, which stays its start if a record arrives meanwhile.
+				offset = min(offset, position.EndOffset)
 			}
-			offset = min(offset, position.EndOffset)
 		}
 		nextToken, err := s.updateCursor(ctx, localNode, request.Log, node.CursorUpdate{
-			Log: log, Name: request.Name, Offset: &offset, FencingToken: request.FencingToken,
+			Log: log, Name: request.Name, Offset: &offset, FencingToken: request.FencingToken, RefusesRewind: refusesRewind,
 			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer, Metadata: request.Metadata,
 		})
 		return &weirv1.SetCursorResponse{FencingToken: nextToken}, err

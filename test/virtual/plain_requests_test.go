@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/sys/socket/sockettest"
 	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 // delayPlainCall runs call on a connection to the leader of testLog until it times out. The returned Delayer holds its
@@ -111,6 +112,25 @@ func TestOnlyAFencedUpdateLowersACursor(t *testing.T) {
 			_, err = weirv1.SendCursorUpdate(0, func(token *uint64) (*weirv1.SetCursorResponse, error) { return setCursor(1, token) })
 			require.NoError(t, err)
 		}
+	})
+}
+
+func TestPlainUpdateLowersNoCursorThatIsBeingRaised(t *testing.T) {
+	Run(t, Options{NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(1, testLog)
+		_, err := c.Client.Append(t.Context(), testLog, make([]client.Record, 2)...)
+		require.NoError(t, err)
+		node := c.Nodes[0]
+		node.Disk.SetSpeed(disk.Speed{SyncLatency: 100 * time.Millisecond})
+		raised := make(chan error)
+		go func() {
+			_, err := node.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: "ledger", Offset: 2})
+			raised <- err
+		}()
+		time.Sleep(10 * time.Millisecond)
+		_, err = node.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: "ledger", Offset: 1})
+		require.NoError(t, <-raised)
+		require.ErrorContains(t, err, "needs a fencing_token")
 	})
 }
 

@@ -23,6 +23,8 @@ type CursorUpdate struct {
 	Metadata string
 	// FencingToken, if not nil, must be the cursor's current token.
 	FencingToken *uint64
+	// RefusesRewind is for a caller without a fencing token, whose rewind equals an update that the network has delayed. It needs Offset.
+	RefusesRewind bool
 	// RecoveryGeneration, if not nil, is the one in which the caller obtained Offset.
 	RecoveryGeneration *uint32
 	// Producer, if not nil, makes a retry take no second effect.
@@ -92,6 +94,12 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if err := s.set.GetRecoveryPoints(update.Log).CheckOffset(update.Offset, update.RecoveryGeneration); err != nil {
 		return err
 	}
+	former, exists := hosted.replica.FindHighestCursorOffset(update.Name)
+	if update.RefusesRewind && *update.Offset < former {
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+			"cursor %q is at offset %d; moving it back to offset=%d needs a fencing_token: send 0, and then the token of that error",
+			update.Name, former, *update.Offset)
+	}
 	key := cursorKey{log: update.Log, name: update.Name}
 	nextToken, err := s.cursorFence.admitUpdate(key, hosted.replica.Core().Term(), update.FencingToken)
 	if refusal := weirv1.ExtractError(err); refusal != nil {
@@ -109,7 +117,6 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if !isAdmitted {
 		return errOverloaded
 	}
-	former, exists := hosted.replica.FindHighestCursorOffset(update.Name)
 	if exists && update.OnRewind != nil && (update.Offset == nil || *update.Offset < former) {
 		update.OnRewind(former)
 	}

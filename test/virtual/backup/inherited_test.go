@@ -90,23 +90,27 @@ func TestTailKeepsTheInheritedSegmentsAfterALostOne(t *testing.T) {
 // An operator erases a decommissioned node.
 func TestMoveOfAnIdleRestoredLogArchivesNothing(t *testing.T) {
 	runWithEviction(t, virtual.Options{NodeCount: 4}, 0, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(3, "log")
-		appendHistory(t, c, "log", 2)
-		verifyBackup(t, c)
-		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "first"})
-		appendHistory(t, c, "first", 2)
-		verifyBackup(t, c)
 		restartWithLimit(c, keepAllBytes)
-		time.Sleep(maxLoss)
-		restore(t, c, &weirv1.RestoreRequest{Log: "first", NewName: "second"})
+		c.CreateLogs(3, "log")
+		for _, names := range [][2]string{{"log", "first"}, {"first", "second"}} {
+			appendHistory(t, c, names[0], 1)
+			verifyBackup(t, c)
+			restore(t, c, &weirv1.RestoreRequest{Log: names[0], NewName: names[1]})
+		}
 		time.Sleep(time.Minute)
 		replicas := c.FindReplicas("second")
 		target := c.ListOthers(replicas...)[0]
-		setLimit(target, 0)
+		for _, node := range c.ListOthers(replicas[2]) {
+			setLimit(node, 0)
+		}
+		time.Sleep(time.Minute)
 		c.WaitUntilHealthy()
-		_, err := c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "second", FromNode: replicas[2].Name, ToNode: target.Name})
+		_, err := c.Admin().DrainNode(t.Context(), &weirv1.DrainNodeRequest{Node: replicas[2].Name})
+		require.NoError(t, err)
+		_, err = c.Admin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "second", FromNode: replicas[2].Name, ToNode: target.Name})
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
+		require.NotContains(t, c.FindReplicas("second"), replicas[2])
 		status, err := replicas[2].Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
 		require.NoError(t, err)
 		require.Empty(t, status.Status.Archives)
