@@ -261,6 +261,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [copies-2: a crash during a deletion archived the stores of moved replicas](bug-copies-2-interrupted-deletion.md)
 - [copies-2: `log recover --possible-loss` omitted a log that shrank after the copy](bug-copies-2-shrunk-log.md)
 - [copies-3: copies that start while their originals are paused stop the cluster (open)](bug-copies-3-paused-originals.md)
+- [copiescheck-1: a move archived a restored log that had lost nothing](bug-copiescheck-1-archive-of-an-intact-log.md)
+- [copiescheck-2: a decommissioning ended while its node held the last intact copy](bug-copiescheck-2-early-decommissioning.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [damage-1: a read that passes a damaged frame starts no repair](bug-damage-1-passed-damage.md)
 - [damage-2: after a restart, an unrepairable frame failed every key lookup](bug-damage-2-unindexed-keys.md)
@@ -382,6 +384,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [memory-outside-shares: some buffers belong to no share of the memory limit](bug-memory-outside-shares.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
+- [offsetcheck-1: a plain cursor update still lowered a cursor that was being raised](bug-offsetcheck-1-overlapping-cursor-updates.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
 - [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
 - [operations-2: a restore into the source's own cluster ignored `--object-store`](bug-operations-2-restore-ignores-a-copy.md)
