@@ -140,3 +140,28 @@ func TestRestartKeepsAnImportThatThePrimaryStoreOverlaps(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, source.getEnd(), extent.End)
 }
+
+// A former store of the node begins later than the present one, whose start a refill has moved back.
+func TestNewReplicaInheritsTheStoreThatEndsLast(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, h, 300)
+	n.waitForTrim()
+	n.close()
+	require.NoError(t, fs.RemoveAll("/wal"))
+	require.NoError(t, fs.Remove(listSegments(t, fs)[0]))
+
+	source := startReplica(t, vfs.NewMemFS(), h, 300)
+	former, err := source.FindRetainedSegment(testLog, 0, source.getEnd().Byte/2)
+	require.NoError(t, err)
+	stores, err := store.OpenDirectory(store.Options{FS: fs, Path: storePath})
+	require.NoError(t, err)
+	require.NoError(t, stores.CopyExtent(store.Name{Log: testLog, Generation: 7}, former, func(from store.Position) (store.Chunk, error) {
+		return source.Export(testLog, from, nil)
+	}))
+	stores.Close()
+
+	extent, err := startReplica(t, fs, h, 0).FindStoredExtent(testLog)
+	require.NoError(t, err)
+	require.Equal(t, source.getEnd(), extent.End)
+}

@@ -234,15 +234,32 @@ func (e *Engine) chooseFirstGeneration(id ids.LogID, starts map[uint64]store.Pos
 	return e.directory.FindUnusedGeneration(id)
 }
 
-// openStagedStore opens the store that starts furthest, unless the primary one has all that it may have, and drops the others.
-func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Position) error {
-	furthest := log.primary.Extent().Start.Byte
-	for _, start := range starts {
-		furthest = max(furthest, start.Byte)
+// findLongestStore returns the generation in starts whose store ends last, of those that begin at or after minByte, and the newest of
+// equal ones. A later start shows nothing, because a refill moves it back.
+func (e *Engine) findLongestStore(id ids.LogID, starts map[uint64]store.Position, minByte uint64) (longest uint64, isFound bool) {
+	var longestEndByte uint64
+	for _, generation := range slices.Sorted(maps.Keys(starts)) {
+		endByte := starts[generation].Byte
+		if endByte < minByte {
+			continue
+		}
+		// An unreadable store ends where it begins.
+		if extent, err := e.directory.FindExtent(store.Name{Log: id, Generation: generation}); err == nil {
+			endByte = extent.End.Byte
+		}
+		if endByte >= longestEndByte {
+			longest, longestEndByte, isFound = generation, endByte, true
+		}
 	}
+	return longest, isFound
+}
+
+// openStagedStore opens the store that ends last, unless the primary one has all that it may have, and drops the others.
+func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Position) error {
+	longest, isFound := e.findLongestStore(log.id, starts, log.primary.Extent().Start.Byte)
 	for generation, start := range starts {
 		name := store.Name{Log: log.id, Generation: generation}
-		if start.Byte < furthest || log.staged.Load() != nil {
+		if !isFound || generation != longest {
 			if err := e.dropStore(name, dropUnknown); err != nil {
 				return err
 			}
