@@ -263,6 +263,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [copies-3: copies that start while their originals are paused stop the cluster (open)](bug-copies-3-paused-originals.md)
 - [copiescheck-1: a move archived a restored log that had lost nothing](bug-copiescheck-1-archive-of-an-intact-log.md)
 - [copiescheck-2: a decommissioning ended while its node held the last intact copy](bug-copiescheck-2-early-decommissioning.md)
+- [copiescheck-3: a recovery without a WAL continued from a former store](bug-copiescheck-3-recovery-from-a-held-store.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [damage-1: a read that passes a damaged frame starts no repair](bug-damage-1-passed-damage.md)
 - [damage-2: after a restart, an unrepairable frame failed every key lookup](bug-damage-2-unindexed-keys.md)
