@@ -205,6 +205,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [bucket-16: a node without its WAL and its store voted as a new one](bug-bucket-16-empty-wal-votes.md)
 - [bucket-18: `--to-time` dropped the empty partitions of a topic](bug-bucket-18-to-time-drops-empty-partitions.md)
 - [bucket-19: a restored log never started after the loss of a recent segment object](bug-bucket-19-restore-stalls-after-a-lost-segment-object.md)
+- [backupcheck-1: a restore ended before uploaded records without a warning](bug-backupcheck-1-silent-early-end.md)
+- [backupcheck-2: a restore after a gap acknowledged the repeats of the records that it lacked](bug-backupcheck-2-keys-of-a-gap.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)
 - [bucket-7: a restore failed while the store answered SlowDown](bug-bucket-7-throttled-restore.md)

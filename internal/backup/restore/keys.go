@@ -29,7 +29,7 @@ type keyPlan struct {
 	keylessOffsets keyindex.Range
 }
 
-// planKeys must precede every change of the checkpoint in s.
+// planKeys must precede every change of the records of the checkpoint in s.
 func (s *State) planKeys(ctx context.Context) (err error) {
 	state := s.Sequencer
 	s.keys.firstOffset = state.FirstOffset()

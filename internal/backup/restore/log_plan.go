@@ -191,9 +191,33 @@ func (l *logPlanner) warnOfLaterState(state *State, lossErr error) {
 	if lossErr == nil && state.Sequencer.FirstOffset() < endOffset {
 		lossErr = l.checkNotReplaced(state.stream)
 	}
+	// A verification waits for an unfinished upload, and compares the ends itself.
+	if lossErr == nil && l.request.ReadConcurrency == 0 {
+		lossErr = l.checkNoLaterRecords(state)
+	}
 	if lossErr != nil {
 		l.addWarning("ends at offset %d, because %w", endOffset, lossErr)
 	}
+}
+
+// checkNoLaterRecords fails if the history of state, or a later one, has records after it, which no checkpoint follows.
+func (l *logPlanner) checkNoLaterRecords(state *State) error {
+	last := state.Extent.End
+	for _, h := range l.histories {
+		for _, r := range h.stream.Ranges {
+			if r.End.Offset > last.Offset {
+				last = r.End
+			}
+		}
+		if h.stream.History == state.stream.History {
+			break
+		}
+	}
+	if last == state.Extent.End {
+		return nil
+	}
+	return fmt.Errorf("the upload of the records up to offset %d has not ended; --to-time %s includes those that follow without a gap",
+		last.Offset, formatTime(last.Timestamp))
 }
 
 // beginAfterGap keeps the records of state that follow its last gap. The alternative is no record at all.
@@ -203,6 +227,6 @@ func (l *logPlanner) beginAfterGap(ctx context.Context, state *State) (*State, e
 		return state, cmp.Or(gapErr, errFirstUpload)
 	}
 	state.raisedFirstOffset = start.Offset
-	l.addWarning("lacks the offsets from %d to %d, because %w", state.Sequencer.FirstOffset(), start.Offset, gapErr)
+	l.addWarning("lacks the offsets from %d to %d and all earlier idempotency keys, because %w", state.Sequencer.FirstOffset(), start.Offset, gapErr)
 	return l.finishLatestState(ctx, state, nil)
 }

@@ -143,6 +143,9 @@ var errReplayEnded = errors.New("the replay has reached its last frame")
 
 // finish advances s over the following frames for which isIncluded is true, and begins another history.
 func (s *State) finish(ctx context.Context, endByte uint64, isIncluded func(store.FrameInfo) bool) error {
+	if s.raisedFirstOffset != 0 {
+		s.Sequencer.ExpireKeysBefore(s.raisedFirstOffset)
+	}
 	if err := s.planKeys(ctx); err != nil {
 		return err
 	}

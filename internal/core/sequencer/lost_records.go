@@ -8,3 +8,8 @@ func (s *AppliedState) DropRecordsBefore(offset uint64) {
 	}
 	s.firstOffset = s.history.gaps.Skip(s.firstOffset)
 }
+
+// ExpireKeysBefore ends the idempotency keys of the records that a restored state has lost, so that their repeats are stored again.
+func (s *AppliedState) ExpireKeysBefore(offset uint64) {
+	s.executeControl(0, &Payload{Command: CommandExpireKeys, Header: Header{ExpectedOffset: offset}})
+}
