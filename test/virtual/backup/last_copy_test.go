@@ -83,6 +83,11 @@ func TestReturningReplicaChecksItsObjectsBeforeItSkipsRecords(t *testing.T) {
 func requireIntactObjects(t *testing.T, c *virtual.Cluster, holder *virtual.Node, expected []client.StoredRecord) {
 	time.Sleep(2 * maxLoss)
 	c.WaitUntilHealthy()
+	for _, replica := range describeLog(t, c, "log").Replicas {
+		if replica.Node != holder.Name {
+			require.GreaterOrEqual(t, replica.FirstOffset+replica.EvictedOffsetCount, expected[4*roundRecordCount].Offset, "node=%s", replica.Node)
+		}
+	}
 	collectAfter(c, 0) // The restart empties the caches.
 	holder.Stop()
 	time.Sleep(time.Second)
