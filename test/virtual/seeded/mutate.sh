@@ -92,6 +92,8 @@ check_mutation 'forced recovery drops the key files' node/keyfiles/recovery.go \
 	'iosched.Snapshot, endOffset)' 'iosched.Snapshot, 0)' repeat-keys
 check_mutation 'recent keys hold their records for the window' core/replica/replica.go 'r.fileKeys(now)' '' repeat-keys
 check_mutation 'requested trim removes another record' node/shard/trim.go 'EncodeTrim(offset)' 'EncodeTrim(offset + 1)' trim-log
+# A node with a backup also holds a dropped store until the voters have its records, so both protections are reverted.
+add_edit storage/engine/held.go 'shouldHold == nil ||' 'true ||'
 check_mutation 'holder is deleted before its release' control/catalog/state.go \
 	'log.ReplicaOn(replica.Node()) != replica' '!slices.Contains(log.Voters, replica)' lend-replica
 check_mutation 'damaged replica is dropped while a voter lacks its records' control/controller/renewal.go \
