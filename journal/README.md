@@ -388,6 +388,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [offsetcheck-1: a plain cursor update still lowered a cursor that was being raised](bug-offsetcheck-1-overlapping-cursor-updates.md)
+- [offsetcheck-2: a producer stalls on a recreated topic with many partitions](bug-offsetcheck-2-many-recreated-partitions.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
 - [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
 - [operations-2: a restore into the source's own cluster ignored `--object-store`](bug-operations-2-restore-ignores-a-copy.md)

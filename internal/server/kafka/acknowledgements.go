@@ -14,6 +14,9 @@ const maxKafkaJSProduceVersion = 7
 // 300 ms, and a requestTimeout far below any practical one. The client may have ignored a late acknowledgement.
 const minRetryIntervalMs = 500
 
+// maxTrackedLogs bounds the memory of an acknowledgementTracker.
+const maxTrackedLogs = 64
+
 // acknowledgementTracker keeps a new batch from passing for the retry of an equal one. KafkaJS lowers its sequence when
 // a request to a former leader times out, although the current leader has acknowledged later batches. A batch that was
 // created just after such an acknowledgement is then a new send. The zero value is empty.

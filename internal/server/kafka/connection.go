@@ -94,6 +94,7 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 	} else {
 		c.session = session{isAuthenticated: true, caller: s.config.Gateway.Guard.GetCaller(ctx)}
 	}
+	c.gaps.socket = socket
 	c.session.clientAddress = socket.RemoteAddr()
 	c.session.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
 	defer c.readAheads.goroutines.Wait()

@@ -2,24 +2,19 @@ package kafka
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/server"
 )
 
-const (
-	// maxTrackedLogs bounds the memory of a gapTracker.
-	maxTrackedLogs = 64
-	// gapExpiry is the age from which a gap yields to others. Its retries may have gone to another leader.
-	gapExpiry = 10 * time.Second
-)
+// sequenceGapBytes is the memory of an entry of a gapTracker.
+const sequenceGapBytes = 128
 
 var errPredecessorMissing = fmt.Errorf("an earlier batch must be retried first: %w", kerr.NotEnoughReplicas)
 
@@ -28,16 +23,18 @@ var errPredecessorMissing = fmt.Errorf("an earlier batch must be retried first: 
 // gap by renumbering the unacknowledged records of all partitions.
 //
 // A producer continues its sequence in a recreated topic, where no retry can fill the gap. So in such a log the lowest batch
-// gets a third attempt, with sequencer.Producer.StartsSequence. The zero value is empty.
+// gets a third attempt, with sequencer.Producer.StartsSequence. All partitions of that topic have a gap at once,
+// so only the memory of the connection bounds their number.
 type gapTracker struct {
-	mutex sync.Mutex
-	gaps  map[ids.LogID]*sequenceGap
+	// socket is charged for gaps.
+	socket server.Socket
+	mutex  sync.Mutex
+	gaps   map[ids.LogID]*sequenceGap
 }
 
 // sequenceGap has the batches that have met a gap since their log last had another result on the connection.
 type sequenceGap struct {
 	sequences []uint32
-	startTime time.Time
 	// isConfirmed means that the lowest of sequences has met the gap twice, and isFinal that it has also failed to start the sequence.
 	isConfirmed, isFinal bool
 }
@@ -64,24 +61,20 @@ func (t *gapTracker) convertGap(state *catalog.State, partition *producedPartiti
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	err := partition.result.Err
-	if convertError(err) != kerr.OutOfOrderSequenceNumber.Code {
-		delete(t.gaps, partition.log)
-		return err
-	}
 	gap := t.gaps[partition.log]
-	if gap == nil && len(t.gaps) == maxTrackedLogs {
-		maps.DeleteFunc(t.gaps, func(_ ids.LogID, other *sequenceGap) bool { return time.Since(other.startTime) > gapExpiry })
+	if convertError(err) != kerr.OutOfOrderSequenceNumber.Code {
+		if gap != nil {
+			t.removeGap(partition.log)
+		}
+		return err
 	}
 	switch {
-	case gap == nil && len(t.gaps) == maxTrackedLogs && mayHavePredecessor(state, partition.log):
-		// All partitions of a recreated topic have a gap. The tracked ones make room when they start.
-	case gap == nil && len(t.gaps) == maxTrackedLogs:
-		return err
 	case gap == nil:
 		if t.gaps == nil {
 			t.gaps = map[ids.LogID]*sequenceGap{}
 		}
-		t.gaps[partition.log] = &sequenceGap{sequences: []uint32{partition.sequence}, startTime: time.Now()}
+		t.socket.HoldBytes(sequenceGapBytes)
+		t.gaps[partition.log] = &sequenceGap{sequences: []uint32{partition.sequence}}
 	case slices.Contains(gap.sequences, partition.sequence):
 		gap.isFinal = gap.isFinal || partition.startsSequence || !mayHavePredecessor(state, partition.log)
 		if gap.isFinal {
@@ -95,4 +88,12 @@ func (t *gapTracker) convertGap(state *catalog.State, partition *producedPartiti
 		gap.sequences = append(gap.sequences, partition.sequence)
 	}
 	return errPredecessorMissing
+}
+
+func (t *gapTracker) removeGap(log ids.LogID) {
+	t.socket.HoldBytes(-sequenceGapBytes)
+	delete(t.gaps, log)
+	if len(t.gaps) == 0 {
+		t.gaps = nil // An empty map keeps its memory.
+	}
 }

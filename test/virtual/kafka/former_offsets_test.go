@@ -160,3 +160,23 @@ func TestIdempotentProducerContinuesInARecreatedTopic(t *testing.T) {
 		requireResults(kerr.OutOfOrderSequenceNumber, 13)
 	})
 }
+
+func TestAllPartitionsOfARecreatedTopicStartTheirSequencesTogether(t *testing.T) {
+	const partitionCount = 70
+	virtual.Run(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		b := connectBroker(t, c, c.Nodes[0])
+		requireResults := func(expected error, sequence int32) {
+			t.Helper()
+			for index := range int32(partitionCount) {
+				requireCode(t, expected, b.produce(newProduceRequest(topicName, index, encodeBatch(newSequencedBatch(0, sequence, "value")))).ErrorCode)
+			}
+		}
+		requireCode(t, nil, b.createTopic(topicName, partitionCount, 1))
+		requireResults(nil, 0)
+		requireCode(t, nil, b.deleteTopic(topicName))
+		requireCode(t, nil, b.createTopic(topicName, partitionCount, 1))
+		requireResults(kerr.NotEnoughReplicas, 1)
+		requireResults(kerr.NotEnoughReplicas, 1)
+		requireResults(nil, 1)
+	})
+}
