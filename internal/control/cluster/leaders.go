@@ -139,10 +139,13 @@ func (s *session) readLeaderStatuses(led []ids.LogID) []node.ReplicaStatus {
 	return slices.DeleteFunc(s.node.ReplicaStatuses(led...), func(status node.ReplicaStatus) bool { return status.Role != replica.RoleLeader })
 }
 
-func (s *session) listPeerSuspicions() map[uint32]int64 {
+// listPeerSuspicions omits the peers that are not suspected, unless isComplete.
+func (s *session) listPeerSuspicions(isComplete bool) map[uint32]int64 {
 	nanosByPeer := map[uint32]int64{}
 	for peer := range s.Catalog().ListPeers(s.identity.NodeID) {
-		nanosByPeer[uint32(peer)] = s.node.GetSuspicionDuration(peer).Nanoseconds()
+		if duration := s.node.GetSuspicionDuration(peer); duration > 0 || isComplete {
+			nanosByPeer[uint32(peer)] = duration.Nanoseconds()
+		}
 	}
 	return nanosByPeer
 }

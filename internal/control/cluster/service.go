@@ -256,9 +256,7 @@ func (v *service) ReconcileLeaders(
 	}
 	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version}, request.BaseReportId)
 	response.CatalogHistoryId = historyID
-	if request.BaseReportId == 0 {
-		response.PeerSuspicionNanos = s.listPeerSuspicions()
-	}
+	response.PeerSuspicionNanos = s.listPeerSuspicions(request.BaseReportId == 0)
 	s.lastReport.OmitUnchanged(request.BaseReportId, response)
 	return response, nil
 }

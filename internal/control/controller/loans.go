@@ -37,7 +37,17 @@ func (r *round) isAbsent(log *logHistory, replica ids.ReplicaID) bool {
 		return !node.isHealthy || r.now-node.recoveredAt < min(node.holdDown, MaxReturnDelay)
 	}
 	isUnusable := slices.Contains(log.report.UnusableReplicas, uint64(replica))
-	return node.isLost || (isUnusable && r.getAbsence(node) >= min(r.lendAfter, r.repairAfter))
+	return r.isLostFor(log, replica) || (isUnusable && r.getAbsence(node) >= min(r.lendAfter, r.repairAfter))
+}
+
+// isLostFor reports whether replica is on a lost node, and cannot serve log on loan. One on a decommissioning node can while
+// a home voter has yet to copy the history, because H1 then admits no new replica.
+func (r *round) isLostFor(log *logHistory, replica ids.ReplicaID) bool {
+	node, home := r.getNode(replica.Node()), log.ListHomeVoters()
+	if node.Node == nil || node.State != catalog.NodeDecommissioning || slices.Contains(home, replica) || !log.hasHistory(replica) {
+		return node.isLost
+	}
+	return !slices.ContainsFunc(home, func(voter ids.ReplicaID) bool { return !log.isComplete(voter) && !r.isAbsent(log, voter) })
 }
 
 // isOverdue reports whether the node of an absent replica is no longer expected to return.
@@ -118,9 +128,7 @@ func (l *logHistory) canVoteWithoutHistory(target []ids.NodeID) bool {
 // isLoanPermanent reports whether the return of the absent voters would no longer save a copy.
 func (p *replicaPlanner) isLoanPermanent(log *logHistory, absent []ids.ReplicaID) bool {
 	isExpected := func(voter ids.ReplicaID) bool { return !p.isOverdue(voter) }
-	isIncomplete := func(voter ids.ReplicaID) bool {
-		return log.IsOnLoan(voter) && (!log.isCurrent(voter) || !log.hasHistory(voter))
-	}
+	isIncomplete := func(voter ids.ReplicaID) bool { return log.IsOnLoan(voter) && !log.isComplete(voter) }
 	return !slices.ContainsFunc(absent, isExpected) && !slices.ContainsFunc(log.Voters, isIncomplete)
 }
 
@@ -132,9 +140,12 @@ func (p *replicaPlanner) chooseLoanTarget(log *logHistory, absent []ids.ReplicaI
 			target = append(target, replica.Node())
 		}
 	}
-	for _, voter := range slices.Concat(home, log.Voters) {
-		if !p.isAbsent(log, voter) {
-			add(voter)
+	// A holder with the history precedes a replica on loan without it, which H1 may keep from voting.
+	withHistory := slices.DeleteFunc(slices.Concat(log.Voters, log.Retiring), func(replica ids.ReplicaID) bool { return !log.hasHistory(replica) })
+	for _, replica := range slices.Concat(home, withHistory, log.Voters) {
+		isHolder := !slices.Contains(home, replica) && !slices.Contains(log.Voters, replica)
+		if !p.isAbsent(log, replica) && (!isHolder || p.canReuseHolder(log, replica, target)) {
+			add(replica)
 		}
 	}
 	// After repairAfter, lost redundancy is a greater risk than an uneven placement or load.
@@ -160,7 +171,7 @@ func (p *replicaPlanner) chooseLoanTarget(log *logHistory, absent []ids.ReplicaI
 // canReuseHolder reports whether a retiring replica, which has most of the log, can join the voters on target.
 func (p *replicaPlanner) canReuseHolder(log *logHistory, holder ids.ReplicaID, target []ids.NodeID) bool {
 	node := p.getNode(holder.Node())
-	return node.isHealthy && !node.isLost && !slices.Contains(target, node.ID) && p.keepsZoneTolerance(log, target, node)
+	return node.isHealthy && !p.isLostFor(log, holder) && !slices.Contains(target, node.ID) && p.keepsZoneTolerance(log, target, node)
 }
 
 // chooseLoanNode returns a healthy node with room for another replica beside those on target, or 0.

@@ -105,6 +105,11 @@ func (l *logHistory) hasHistory(replica ids.ReplicaID) bool {
 	return !slices.Contains(l.report.ReplicasWithoutHistory, uint64(replica))
 }
 
+// isComplete reports whether voter is caught up and has the history.
+func (l *logHistory) isComplete(voter ids.ReplicaID) bool {
+	return l.isCurrent(voter) && l.hasHistory(voter)
+}
+
 // isReplaceable reports whether voter may be replaced for its pauses. During a move that holds only for a learner,
 // without which the move cannot end.
 func (l *logHistory) isReplaceable(voter ids.ReplicaID) bool {

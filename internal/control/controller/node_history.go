@@ -25,6 +25,7 @@ type nodeHistory struct {
 	// successor is the node that has joined under the name of this replaced one, or zero.
 	successor ids.NodeID
 
+	// isHealthy requires both the node's own report and working links to its peers.
 	isReachable, isHealthy, hasFailed bool
 	// isAvailable nodes may receive a replica that a log needs, and isStable nodes also those that balancing moves.
 	// The replicas of isLost nodes must be replaced.
@@ -131,6 +132,7 @@ func (r *round) recordNodes(reports Reports) {
 			unhealthyCount++
 		}
 	}
+	isDisconnected := findDisconnectedNodes(reports)
 	for _, node := range r.nodes {
 		report := reports[node.ID]
 		if node.isReachable || report != nil {
@@ -139,7 +141,7 @@ func (r *round) recordNodes(reports Reports) {
 		if node.isHealthy {
 			node.unhealthySince = r.now
 		}
-		node.isReachable, node.isHealthy = report != nil, report.GetHealthy()
+		node.isReachable, node.isHealthy = report != nil, report.GetHealthy() && !isDisconnected[node.ID]
 		node.recordFailure(r.now, node.isReachable && 2*unhealthyCount >= len(reports))
 
 		node.isAvailable = node.State == catalog.NodeActive && node.isReachable

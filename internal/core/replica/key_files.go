@@ -48,7 +48,7 @@ type KeyFileState struct {
 	// Term is that of the replica, and identifies the log's history to peers.
 	Term     uint64
 	IsLeader bool
-	// IsDeferred means that the replica fetches no file; see HistoryPolicy.
+	// IsDeferred means that the replica is expected to be removed, and needs no resident filters; see HistoryPolicy.
 	IsDeferred bool
 }
 

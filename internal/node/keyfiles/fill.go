@@ -28,7 +28,7 @@ func (l *Log) findMissingRangesBefore(endOffset uint64) []keyindex.Range {
 	return l.listMissingRanges(l.set.Load(), state)
 }
 
-// Repair verifies all files of l, and gets the damaged and missing ranges from a peer or the records, also for a replica on loan.
+// Repair verifies all files of l, and gets the damaged and missing ranges from a peer or the records.
 // It must succeed before l becomes the only copy. It tolerates the absence of keys from endOffset on.
 func (l *Log) Repair(ctx context.Context, endOffset uint64) error {
 	_, err := l.Verify(ctx, iosched.Snapshot)

@@ -66,7 +66,7 @@ func (l *Log) Update(state replica.KeyFileState, file *replica.KeyFile) {
 			l.queue = append(l.queue, file)
 		}
 	}
-	if former.Nonce == 0 || state.End != former.End || state.IsDeferred != former.IsDeferred {
+	if former.Nonce == 0 || state.End != former.End {
 		l.requestJob(&l.writeJob, "write", l.manager.writeSlots, l.writeQueuedFiles)
 	}
 	if former.Nonce == 0 || state.Floor != former.Floor {
@@ -135,12 +135,13 @@ func (l *Log) openSet(ctx context.Context, nonce uint64) (*keyindex.Set, error) 
 	return set, nil
 }
 
-// reportChange follows whatever may have changed the coverage.
+// reportChange follows whatever may have changed the coverage. A replica on loan fetches its missing files too, because
+// the floor of the recent keys and the log's retention advance only with the files of a majority.
 func (l *Log) reportChange() {
 	l.host.Post((*replica.Replica).OnKeyFilesChanged)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.state.IsDeferred && len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {
+	if len(l.listMissingRanges(l.set.Load(), l.state)) > 0 {
 		l.requestJob(&l.fillJob, "fetch", l.manager.fillSlots, func(ctx context.Context, failureCount int) error {
 			// A first failure may be that of a replay, whose floor is about to rise.
 			return l.fillMissingRanges(ctx, failureCount > 0, math.MaxUint64)

@@ -1693,7 +1693,7 @@ type ReconcileLeadersResponse struct {
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The history ID of the node's catalog. If it is not the caller's, the response has no other field.
 	CatalogHistoryId uint64 `protobuf:"varint,11,opt,name=catalog_history_id,json=catalogHistoryId,proto3" json:"catalog_history_id,omitempty"`
-	// For each peer's node ID, how long the node has suspected it, or 0. It is set only if base_report_id was 0.
+	// For each peer's node ID, how long the node has suspected it, or 0. A 0 is omitted unless base_report_id was 0.
 	PeerSuspicionNanos map[uint32]int64 `protobuf:"bytes,12,rep,name=peer_suspicion_nanos,json=peerSuspicionNanos,proto3" json:"peer_suspicion_nanos,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether the node has an archive with records, or a store that may become one.
 	HasArchives bool `protobuf:"varint,13,opt,name=has_archives,json=hasArchives,proto3" json:"has_archives,omitempty"`
