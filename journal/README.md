@@ -447,6 +447,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [replicas-2: a candidate waited for its own former ID](bug-replicas-2-own-former-id.md)
 - [replicas-3: a renewed replica supplied no history](bug-replicas-3-source-by-node.md)
 - [replicas-4: a loan never ended if its node returned with a damaged replica](bug-replicas-4-damaged-return.md)
+- [replicas-5: a node that was cut off on its peer port got no loan and no repair](bug-replicas-5-disconnected-peer-port.md)
+- [replicas-6: retention and keyed appends stopped after a loan and the loss of the catalog's majority](bug-replicas-6-loan-without-key-files.md)
+- [replicas-7: no spare after a loss during a decommissioning](bug-replicas-7-loss-during-decommissioning.md)
 - [replicas-8: a full disk kept the replicas that had moved away](bug-replicas-8-moved-replica-on-a-full-disk.md)
 - [replicas-9: a tail deleted the intact segments of an inherited store](bug-replicas-9-inherited-segments.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
