@@ -32,10 +32,12 @@ type auditor struct {
 	lastLog     ids.LogID
 	// failures has the logs whose last audit has failed. One of them is repeated with each further log.
 	failures map[ids.LogID]error
+	// reuploads has the led logs with catalog.Log.NeedsReupload whose lost objects this node has replaced.
+	reuploads map[ids.LogID]reupload
 }
 
 func (s *Service) newAudit() func(context.Context, *bucket.Bucket) error {
-	a := &auditor{Service: s, segmentTime: time.Now(), failures: map[ids.LogID]error{}}
+	a := &auditor{Service: s, segmentTime: time.Now(), failures: map[ids.LogID]error{}, reuploads: map[ids.LogID]reupload{}}
 	return a.runDueAudits
 }
 
@@ -57,7 +59,9 @@ func (a *auditor) runDueAudits(ctx context.Context, target *bucket.Bucket) error
 			break
 		}
 	}
-	if len(a.failures) > 0 {
+	if err := a.reuploadLogs(ctx, local, target); err != nil {
+		return err
+	} else if len(a.failures) > 0 {
 		return a.failures[slices.Min(slices.Collect(maps.Keys(a.failures)))]
 	}
 	return nil

@@ -160,7 +160,7 @@ func (s *Service) uploadClosedLog(ctx context.Context, local *node.Node, log ids
 		return false, nil
 	}
 	target, err := s.waitForBucket(ctx)
-	if err != nil {
+	if err != nil || s.needsReupload(log) {
 		return false, err
 	}
 	saved, unapplied, err := local.CaptureUnapplied(log, status.CommitIndex)

@@ -12,6 +12,9 @@ import (
 
 // findPendingAge returns the age of the oldest change of log that a restore would not return.
 func (s *Service) findPendingAge(local *node.Node, log ids.LogID, state ledLog) (age time.Duration, isPending bool) {
+	if s.needsReupload(log) {
+		return time.Since(s.pendingTimes.findTime(local, log, state.firstOffset, state.nextOffset)), true
+	}
 	progress := s.progress.getProgress(log)
 	mark := progress.uploads.GetRestorableEnd()
 	keyAge := measurePendingChange(&s.pendingTimes.keys, log, state.lacksKeyObjects(), 0)

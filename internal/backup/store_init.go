@@ -37,8 +37,14 @@ func (s *Service) InitStore(ctx context.Context, state *catalog.State, checkRepl
 	case err != nil:
 		return false, fmt.Errorf("open the backup of cluster %s: %w", state.ClusterID, err)
 	case hasIdentity && identity.String() == state.ObjectStore:
+		if err := s.requireReuploads(ctx); err != nil {
+			return false, err
+		}
 		return false, target.PutMarker(ctx)
 	case !hasIdentity && hasMarker:
+		if err := s.requireReuploads(ctx); err != nil {
+			return false, err
+		}
 		return false, objectstore.RestoreIdentity(ctx, store, state.ObjectStore)
 	}
 	if name, err := target.FindForeignObject(ctx); err != nil {
@@ -55,6 +61,16 @@ func (s *Service) InitStore(ctx context.Context, state *catalog.State, checkRepl
 		return false, err
 	}
 	return true, s.beginBackup(ctx, target, state.ObjectStore, identity.String())
+}
+
+// requireReuploads sets catalog.Log.NeedsReupload for a store that keeps its identity, as a new identity does.
+func (s *Service) requireReuploads(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, tailInterval)
+	defer cancel()
+	_, err := s.member.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		return catalog.Delta{ObjectStore: state.ObjectStore}, nil
+	})
+	return err
 }
 
 // checkKeyring takes the place of a lost marker: it fails if the node lacks the key of the newest catalog object.

@@ -49,6 +49,7 @@ func (n *Node) convertSettings(spec *ReplicaSpec) replica.Settings {
 		LostPrefixEnd:  settings.LostPrefixEnd,
 		IsClosing:      settings.IsClosing,
 		IsBackedUp:     settings.HasObjectStore && !n.config.IgnoresBackup,
+		NeedsReupload:  settings.NeedsReupload,
 	}
 }
 

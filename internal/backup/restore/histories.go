@@ -47,14 +47,14 @@ func findForcedRecovery(log *catalog.Log) *catalog.Recovery {
 }
 
 // isListingEnough reports whether the plan needs no segment object that is listed after r. Only an object of the log's first history
-// can show that, and after a forced recovery the plan compares all histories.
+// can show that, and after a forced recovery the plan compares all histories. A store that has lost objects may have gaps anywhere.
 func (l *logPlanner) isListingEnough(r bucket.Range) bool {
 	log := l.plan.Log
 	var firstGeneration uint32
 	if log.Origin != nil {
 		firstGeneration = log.Origin.Generation + 1
 	}
-	if l.request.ReadConcurrency > 0 || findForcedRecovery(log) != nil || r.History.Generation != firstGeneration {
+	if l.request.ReadConcurrency > 0 || log.NeedsReupload || findForcedRecovery(log) != nil || r.History.Generation != firstGeneration {
 		return false
 	}
 	isCopy := log.Origin != nil && r.End.Byte < log.Origin.EndByte

@@ -172,6 +172,8 @@ func (l *logPlanner) selectLatestState(ctx context.Context) (*State, error) {
 		return l.beginAfterGap(ctx, newest)
 	} else if len(l.histories) > 0 {
 		return nil, cmp.Or(lossErr, errFirstUpload)
+	} else if l.plan.Log.NeedsReupload {
+		l.addWarning("has no records, because the store had lost its objects, and their upload after 'weir backup init' had not begun")
 	}
 	return nil, nil
 }

@@ -26,7 +26,8 @@ type Delta struct {
 	PutTombstones []Tombstone
 	// CatalogRecovery, if not nil, begins a new history of the catalog.
 	CatalogRecovery *Recovery
-	// ObjectStore, unless it is empty, becomes State.ObjectStore.
+	// ObjectStore, unless it is empty, becomes State.ObjectStore. If that was set, the store has lost objects, and from
+	// ids.ClusterVersion5 on every user log gets NeedsReupload.
 	ObjectStore string
 	// MinFirstOffset is the lowest Log.FirstOffset of every later log that is not restored.
 	MinFirstOffset uint64
@@ -74,6 +75,9 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		s.recordEarlierDeletions()
 	}
 	s.clusterVersion = max(s.ClusterVersion(), delta.ClusterVersion)
+	if delta.ObjectStore != "" && s.ObjectStore != "" && s.clusterVersion >= ids.ClusterVersion5 {
+		s.requireReuploads(logs)
+	}
 	s.ObjectStore = cmp.Or(delta.ObjectStore, s.ObjectStore)
 	s.usedOffsets.commonOffset = max(s.usedOffsets.commonOffset, delta.MinFirstOffset)
 	for _, id := range delta.DeleteNodes {
@@ -110,5 +114,15 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 	s.tombstones = append(s.tombstones, delta.PutTombstones...)
 	if delta.CatalogRecovery != nil {
 		s.applyCatalogRecovery(*delta.CatalogRecovery, logs)
+	}
+}
+
+func (s *State) requireReuploads(logs *logTableEditor) {
+	for _, log := range s.logs.listLogs() {
+		if log.ID != ids.CatalogLog && !log.Deleting {
+			marked := *log
+			marked.NeedsReupload = true
+			logs.setLog(log.ID, &marked)
+		}
 	}
 }

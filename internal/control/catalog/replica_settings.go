@@ -19,6 +19,8 @@ type ReplicaSettings struct {
 	HasObjectStore bool
 	// IsClosing is Log.Closing.
 	IsClosing bool
+	// NeedsReupload is Log.NeedsReupload.
+	NeedsReupload bool
 }
 
 // SelectSettings returns the settings for a replica of log id, which s must contain, on a node that has saved s and
@@ -33,7 +35,7 @@ func (s *State) SelectSettings(id ids.LogID, newest *State) ReplicaSettings {
 	settings := ReplicaSettings{
 		Settings: log.Settings, Revision: sequencer.Revision{HistoryID: s.HistoryID()},
 		IsFromVersion3: s.ClusterVersion() < ids.ClusterVersion4, MinOffset: minOffset, HasObjectStore: s.ObjectStore != "",
-		IsClosing: log.Closing,
+		IsClosing: log.Closing, NeedsReupload: log.NeedsReupload,
 	}
 	settings.LostPrefixEnd = findLostPrefixEnd(recoveries)
 	if log.SettingsHistoryID == s.HistoryID() {

@@ -124,6 +124,8 @@ type Log struct {
 	Deleting bool
 	// Closing means that the log takes no appends, and that its leader sets Deleting after a last upload. It is never cleared.
 	Closing bool
+	// NeedsReupload means that the store may lack the objects that the log's upload marks name. Its leader clears it once they are back.
+	NeedsReupload bool
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.

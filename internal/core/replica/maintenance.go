@@ -118,7 +118,7 @@ func (r *Replica) buildPolicy() sequencer.Policy {
 		NeedsKeyMemory: r.maintenance.hasRefusedKey, ProducerQuotaBytes: r.computeProducerQuota(),
 		TermStartTime: r.maintenance.termStartTime, WallClock: r.host.WallClock(),
 		FirstStoredOffset: r.host.GetFirstStoredOffset(), LastSearch: r.maintenance.lastSearch,
-		WaitsForUploads: r.settings.IsBackedUp,
+		WaitsForUploads: r.settings.IsBackedUp, NeedsReupload: r.settings.NeedsReupload,
 	}
 }
 

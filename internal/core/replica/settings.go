@@ -29,6 +29,8 @@ type Settings struct {
 	LostPrefixEnd uint64
 	// IsBackedUp is sequencer.Policy.WaitsForUploads.
 	IsBackedUp bool
+	// NeedsReupload is sequencer.Policy.NeedsReupload.
+	NeedsReupload bool
 	// IsClosing means that the catalog has begun the log's deletion.
 	IsClosing bool
 	// IsFromVersion3 means that the catalog preceded ids.ClusterVersion4. It may lack a confirmed change that no entry of

@@ -185,8 +185,9 @@ func (r *Replica) Status() Status {
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.state.HasHistory(status.Term) {
 		status.Settings = r.state.Settings()
-		uploaded := r.state.Uploads().GetRestorableEnd()
-		status.UploadedOffset, status.UploadedIndex = uploaded.Offset, uploaded.Index
+		if uploaded := r.state.Uploads().GetRestorableEnd(); !r.settings.NeedsReupload {
+			status.UploadedOffset, status.UploadedIndex = uploaded.Offset, uploaded.Index
+		}
 		status.KeyUpload = r.state.PlanKeyUpload()
 	}
 	if r.apply.isApplying {

@@ -26,6 +26,8 @@ type Policy struct {
 	FirstStoredOffset uint64
 	// WaitsForUploads keeps retention from removing the records that no segment object has yet.
 	WaitsForUploads bool
+	// NeedsReupload means that the store may lack what the upload marks name, so no record counts as uploaded.
+	NeedsReupload bool
 	// LastSearch is nil, or the result of an earlier Maintenance.Search.
 	LastSearch *TrimSearchResult
 }

@@ -9,10 +9,10 @@ type TrimLimits struct {
 	UploadedOffset uint64
 }
 
-// FindTrimLimits takes Policy.WaitsForUploads.
-func (s *State) FindTrimLimits(waitsForUploads bool) TrimLimits {
+// FindTrimLimits uses the fields of policy that concern uploads.
+func (s *State) FindTrimLimits(policy Policy) TrimLimits {
 	return TrimLimits{
 		FirstOffset: s.firstOffset, NextOffset: s.end.offset, RecentKeyOffset: s.getTrimLimit(),
-		UploadedOffset: s.limitToUploads(s.end.offset, Policy{WaitsForUploads: waitsForUploads}),
+		UploadedOffset: s.limitToUploads(s.end.offset, policy),
 	}
 }

@@ -133,7 +133,9 @@ func (s *logState) recordUploads(payload *Payload) {
 // limitToUploads lowers the offset that retention may reach. Segment objects are written from a replica's disk, so the
 // records that only tail objects have must stay there. So must those whose keys no key object has.
 func (s *logState) limitToUploads(trimLimit uint64, policy Policy) uint64 {
-	if policy.WaitsForUploads {
+	if policy.WaitsForUploads && policy.NeedsReupload {
+		return min(trimLimit, s.firstOffset)
+	} else if policy.WaitsForUploads {
 		return min(trimLimit, s.findOwnUploadedOffset(), s.FindFirstUnsavedKeyOffset())
 	}
 	return trimLimit

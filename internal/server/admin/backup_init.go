@@ -6,6 +6,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -15,15 +16,14 @@ func (s *Service) InitBackup(ctx context.Context, _ *weirv1.InitBackupRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if state.ClusterVersion() < ids.ClusterVersion5 {
+		return nil, cluster.ConvertError(fmt.Errorf("%w: the command needs cluster version %d; upgrade every node first",
+			catalog.ErrPrecondition, ids.ClusterVersion5))
+	}
 	isNew, err := s.Backup.InitStore(ctx, state, func() error { return s.checkStoreIsUnused(ctx, state) })
 	if err != nil {
 		return nil, convertStoreError(err)
 	}
-	var logs []ids.LogID
-	for _, log := range state.Logs() {
-		logs = append(logs, log.ID)
-	}
-	s.Backup.RequestRepair(ctx, logs)
 	return &weirv1.InitBackupResponse{ObjectStore: s.Backup.URL(), IsNew: isNew}, nil
 }
 

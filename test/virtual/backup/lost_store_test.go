@@ -60,6 +60,49 @@ func TestBackupResumesInAStoreThatHasLostObjects(t *testing.T) {
 	}
 }
 
+func TestUploadAfterAnInitializationIsPendingAndSurvivesARestart(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster) {
+		logs := []string{"idle", "trimmed", "empty"}
+		c.CreateLogs(3, "idle", "empty")
+		createLog(t, c, "trimmed", &weirv1.LogSettings{RetentionBytes: 100_000})
+		appendValues(t, c, "idle", 0, 10, 100)
+		appendValues(t, c, "trimmed", 0, 100, 2000)
+		collectAfter(c, 0) // The restarted leaders replace their tail objects by segment objects.
+		time.Sleep(time.Minute + 3*maxLoss)
+		deleteObjects(c, "/")
+		time.Sleep(storeCheckTime)
+		c.ObjectStore.SetFault(failUploads("/segments/"))
+		_, err := c.Admin().InitBackup(t.Context(), &weirv1.InitBackupRequest{})
+		require.NoError(t, err)
+		collectAfter(c, 0)
+		firstOffset := describeLog(t, c, "trimmed").FirstOffset
+		appendValues(t, c, "trimmed", 100, 200, 2000)
+		time.Sleep(2 * maxLoss)
+		require.Zero(t, describeLog(t, c, "idle").UploadedOffset)
+		require.Equal(t, firstOffset, describeLog(t, c, "trimmed").FirstOffset)
+		require.Greater(t, getStatus(t, c).OldestPendingSeconds, maxLoss.Seconds())
+		plan, err := c.Admin().Restore(t.Context(), &weirv1.RestoreRequest{ObjectStore: virtual.ObjectStoreURL, Log: "idle", NewName: "copy"})
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(plan.Warnings), "the store had lost its objects")
+
+		c.ObjectStore.SetFault(storetest.Forward)
+		time.Sleep(4 * maxLoss)
+		require.EqualValues(t, 10, describeLog(t, c, "idle").UploadedOffset)
+		require.Greater(t, describeLog(t, c, "trimmed").FirstOffset, firstOffset)
+		require.Zero(t, getStatus(t, c).OldestPendingSeconds)
+		expected := map[string]map[uint64]string{}
+		for _, log := range logs {
+			expected[log] = readValues(t, c, log)
+		}
+		c.Destroy()
+		successor := c.StartSuccessor()
+		require.Empty(t, restore(t, successor, &weirv1.RestoreRequest{}).Warnings)
+		for _, log := range logs {
+			require.Equal(t, expected[log], readValues(t, successor, log))
+		}
+	})
+}
+
 func TestRetentionKeepsRecordsWhoseObjectsAreLost(t *testing.T) {
 	runWithBackup(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		createLog(t, c, "log", &weirv1.LogSettings{RetentionBytes: 100_000})

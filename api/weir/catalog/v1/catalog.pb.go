@@ -543,7 +543,9 @@ type Log struct {
 	// Set from cluster version 4 on.
 	Closing bool `protobuf:"varint,41,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Set from cluster version 5 on.
-	HistoryShift  uint32 `protobuf:"varint,60,opt,name=history_shift,json=historyShift,proto3" json:"history_shift,omitempty"`
+	HistoryShift uint32 `protobuf:"varint,60,opt,name=history_shift,json=historyShift,proto3" json:"history_shift,omitempty"`
+	// Set from cluster version 5 on.
+	NeedsReupload bool `protobuf:"varint,61,opt,name=needs_reupload,json=needsReupload,proto3" json:"needs_reupload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *Log) GetHistoryShift() uint32 {
 		return x.HistoryShift
 	}
 	return 0
+}
+
+func (x *Log) GetNeedsReupload() bool {
+	if x != nil {
+		return x.NeedsReupload
+	}
+	return false
 }
 
 type Origin struct {
@@ -1475,7 +1484,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xde\b\n" +
+	" \x01(\tR\fkafkaAddress\"\x85\t\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1513,7 +1522,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fmin_voter_count\x18\x17 \x01(\rR\rminVoterCount\x12/\n" +
 	"\x06origin\x18( \x01(\v2\x17.weir.catalog.v1.OriginR\x06origin\x12\x18\n" +
 	"\aclosing\x18) \x01(\bR\aclosing\x12#\n" +
-	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\"\x92\x04\n" +
+	"\rhistory_shift\x18< \x01(\rR\fhistoryShift\x12%\n" +
+	"\x0eneeds_reupload\x18= \x01(\bR\rneedsReupload\"\x92\x04\n" +
 	"\x06Origin\x12\x1b\n" +
 	"\tstore_url\x18\x01 \x01(\tR\bstoreUrl\x12\x1d\n" +
 	"\n" +
