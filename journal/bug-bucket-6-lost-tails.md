@@ -5,5 +5,5 @@
 - **Fix:** a leader relies only on the tail objects of its own process and term, and replaces the others by segment objects after a minute. That needs no stored list, and covers a node that never returns. It reads each of its own back
   after 30 s, unless segment objects cover it by then, and a random one with each listing. A failed verification makes the leaders read all objects of its logs. The audit now replaces key objects too, which was the known issue lost-key-object.
 - **Cost:** one GET of each tail object, and one segment object for each active log after a change of its leader.
-- **Left:** a log that is still copying a former history repeats its tail objects instead, and only after the audit or a verification has found a loss. Those of its former leaders have no audit until the copy ends. A log whose leader changes more often than once a minute keeps postponing it.
+- **Left:** a log that is still copying a former history repeats its tail objects instead, and only after the audit or a verification has found a loss. Those of its former leaders have no audit until the copy ends (`TestLostTailOfAFormerLeaderIsReplacedWhileTheHistoryIsCopied`). Repeating them after each change of leaders would cost a tail object for each log of a restored cluster. A log whose leader changes more often than once a minute keeps postponing it.
 - **Tests:** `TestLostOrDamagedTailIsReplaced`, `TestLostTailIsReplacedWhileTheHistoryIsCopied`, `TestLostKeyObjectIsUploadedAgain`.

@@ -67,6 +67,7 @@ func TestUploadAfterAnInitializationIsPendingAndSurvivesARestart(t *testing.T) {
 		createLog(t, c, "trimmed", &weirv1.LogSettings{RetentionBytes: 100_000})
 		appendValues(t, c, "idle", 0, 10, 100)
 		appendValues(t, c, "trimmed", 0, 100, 2000)
+		verifyBackup(t, c)
 		collectAfter(c, 0) // The restarted leaders replace their tail objects by segment objects.
 		time.Sleep(time.Minute + 3*maxLoss)
 		deleteObjects(c, "/")
@@ -100,6 +101,23 @@ func TestUploadAfterAnInitializationIsPendingAndSurvivesARestart(t *testing.T) {
 		for _, log := range logs {
 			require.Equal(t, expected[log], readValues(t, successor, log))
 		}
+	})
+}
+
+func TestUploadAfterAnInitializationEndsWithoutTheEvictedRecords(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, "log")
+		appendHistory(t, c, "log", 4)
+		time.Sleep(3 * maxLoss)
+		deleteObjects(c, "/")
+		time.Sleep(storeCheckTime)
+		_, err := c.Admin().InitBackup(t.Context(), &weirv1.InitBackupRequest{})
+		require.NoError(t, err)
+		appendValues(t, c, "log", 0, 1, 100)
+		time.Sleep(3 * maxLoss)
+		description := describeLog(t, c, "log")
+		require.Equal(t, description.NextOffset, description.UploadedOffset)
+		require.Contains(t, getStatus(t, c).String(), "neither this node's disk nor in an intact object")
 	})
 }
 

@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/backup/bucket"
+	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
+	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func TestRestoreReturnsNoCursorThatWasDeletedBeforeALeaderChange(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 20, 100)
+		time.Sleep(maxLoss)
+		collectAfter(c, 0) // The restarted leader replaces its tail objects by a segment object.
+		time.Sleep(time.Minute)
+		injectFault(c, "/tails/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
+		require.NoError(t, c.Client.SetCursor(t.Context(), "log", "consumer", 20))
+		time.Sleep(maxLoss)
+		c.ObjectStore.SetFault(rejectWrites)
+		require.NoError(t, c.Client.DeleteCursor(t.Context(), "log", "consumer"))
+		c.Nodes[0].Stop()
+		c.ObjectStore.SetFault(storetest.Forward)
+		c.Nodes[0].Start()
+		time.Sleep(2 * time.Minute)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		cursors, err := c.Client.ListCursors(t.Context(), "copy")
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "bucket-10", func(check require.TestingT) { require.Empty(check, cursors) })
+	})
+}
+
+func TestLostTailOfAFormerLeaderIsReplacedWhileTheHistoryIsCopied(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		injectFault(c, "/segments/", rejectWrites)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "restored"})
+		time.Sleep(maxLoss)
+		formerTails := selectObjects(c, "/tails/")
+		appendValues(t, c, "restored", 10, 20, 100)
+		time.Sleep(maxLoss)
+		for key := range selectObjects(c, "/tails/") {
+			if formerTails[key] == nil {
+				c.ObjectStore.SetObject(key, nil)
+			}
+		}
+		collectAfter(c, 0) // It restarts the node.
+		time.Sleep(5 * time.Minute)
+		endOffset := planRestoredEnd(t, c, "restored")
+		expected := describeLog(t, c, "restored").UploadedOffset
+		knownbug.ExpectFailure(t, "bucket-6", func(check require.TestingT) { require.Equal(check, expected, endOffset) })
+	})
+}
+
+func TestRestoreToATimeAfterTheLastUploadWarns(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		verifyBackup(t, c)
+		c.ObjectStore.SetFault(rejectWrites)
+		appendValues(t, c, "log", 10, 20, 100)
+		time.Sleep(time.Minute)
+		plan, err := c.Admin().Restore(t.Context(), &weirv1.RestoreRequest{
+			ObjectStore: virtual.ObjectStoreURL, Log: "log", NewName: "copy", ToTimeUnixNanos: time.Now().Add(-maxLoss).UnixNano(),
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 10, plan.Logs[0].NextOffset)
+		knownbug.ExpectFailure(t, "to-time-end", func(check require.TestingT) { require.NotEmpty(check, plan.Warnings) })
+	})
+}
+
+func TestRestoreToAnOldTimeHasTheCursorsOfThatTime(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 10, 100)
+		require.NoError(t, c.Client.SetCursor(t.Context(), "log", "consumer", 7))
+		time.Sleep(2 * maxLoss)
+		toTime := time.Now()
+		appendValues(t, c, "log", 10, 20, 100)
+		time.Sleep(maxLoss)
+		collectAfter(c, 0) // The restarted leader replaces its tail objects by a segment object.
+		time.Sleep(time.Minute)
+		collectAfter(c, 2*bucket.SegmentAge)
+		require.Empty(t, selectObjects(c, "/tails/"))
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy", ToTimeUnixNanos: toTime.UnixNano()})
+		require.Len(t, readValues(t, c, "copy"), 10)
+		cursors, err := c.Client.ListCursors(t.Context(), "copy")
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "to-time-cursors", func(check require.TestingT) { require.Len(check, cursors, 1) })
+	})
+}
+
+func TestRestoreFailsForALogWithAGap(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		for round := range 3 {
+			appendValues(t, c, "log", round*10, round*10+10, 100)
+			time.Sleep(maxLoss)
+		}
+		c.Destroy()
+		c.ObjectStore.SetObject(listObjectNames(c, "/tails/")[0], nil)
+		response, err := tryRestore(t, c.StartSuccessor(), &weirv1.RestoreRequest{})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "partial-restore", func(check require.TestingT) { require.NotZero(check, response.FailureCount) })
+	})
+}
