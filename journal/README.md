@@ -207,6 +207,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [bucket-19: a restored log never started after the loss of a recent segment object](bug-bucket-19-restore-stalls-after-a-lost-segment-object.md)
 - [backupcheck-1: a restore ended before uploaded records without a warning](bug-backupcheck-1-silent-early-end.md)
 - [backupcheck-2: a restore after a gap acknowledged the repeats of the records that it lacked](bug-backupcheck-2-keys-of-a-gap.md)
+- [backupcheck-3: after `weir backup init`, lost records counted as uploaded](bug-backupcheck-3-marks-of-a-lost-store.md)
+- [Restores that return less than was asked for](bug-inexact-restores.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)
 - [bucket-7: a restore failed while the store answered SlowDown](bug-bucket-7-throttled-restore.md)
