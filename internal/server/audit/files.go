@@ -17,12 +17,16 @@ const (
 	// rotationBytes is the size from which the next write merges a file into its predecessor, which keeps as many bytes.
 	rotationBytes  = 2 << 20
 	previousSuffix = ".previous"
+	// maxTombstoneBytes is what the previous file keeps, beyond rotationBytes, of the events of another Kind. They only hide
+	// their ResultStarted, also on a holder that has missed the result, and must displace no event that is listed.
+	maxTombstoneBytes = rotationBytes / 8
 )
 
 // eventFiles are the current and the previous file of one Kind, with one JSON object per line. They are not safe for
 // concurrent use.
 type eventFiles struct {
 	fileSystem vfs.FS
+	kind       Kind
 	path       string
 	// hasCopies means that the events come from other nodes, in any order.
 	hasCopies bool
@@ -72,9 +76,15 @@ func (f *eventFiles) rotate() error {
 	if f.hasCopies {
 		slices.SortStableFunc(events, func(a, b *weirv1.AuditEvent) int { return cmp.Compare(a.TimeUnixNanos, b.TimeUnixNanos) })
 	}
-	lines = encodeLines(events)
-	excessBytes := max(len(lines)-rotationBytes, 0)
-	lines = lines[bytes.LastIndexByte(lines[:excessBytes], '\n')+1:]
+	var listed, tombstones []*weirv1.AuditEvent
+	for _, event := range events {
+		if Kind(event.Kind) == f.kind {
+			listed = append(listed, event)
+		} else {
+			tombstones = append(tombstones, event)
+		}
+	}
+	lines = append(encodeLastLines(tombstones, maxTombstoneBytes), encodeLastLines(listed, rotationBytes)...)
 	if err := vfs.WriteFileAtomic(f.fileSystem, f.path+previousSuffix, lines); err != nil {
 		return err
 	}
@@ -121,6 +131,13 @@ func encodeLines(events []*weirv1.AuditEvent) []byte {
 		_ = encoder.Encode(event) // An event has only strings and integers.
 	}
 	return lines.Bytes()
+}
+
+// encodeLastLines returns the fewest last lines of events that have sizeBytes, or all of them.
+func encodeLastLines(events []*weirv1.AuditEvent, sizeBytes int) []byte {
+	lines := encodeLines(events)
+	excessBytes := max(len(lines)-sizeBytes, 0)
+	return lines[bytes.LastIndexByte(lines[:excessBytes], '\n')+1:]
 }
 
 func decodeLines(lines []byte) (events []*weirv1.AuditEvent, damagedCount int) {

@@ -53,7 +53,8 @@ func New(fileSystem vfs.FS, dataDirectory, nodeName string, logger *slog.Logger)
 		return &queue{
 			kind: kind, logger: logger, createEvent: l.createEvent, diskSlot: make(chan struct{}, 1),
 			files: eventFiles{
-				fileSystem: fileSystem, path: filepath.Join(dataDirectory, DirectoryName, string(kind)+suffix), hasCopies: suffix == copiesSuffix,
+				fileSystem: fileSystem, kind: kind, hasCopies: suffix == copiesSuffix,
+				path: filepath.Join(dataDirectory, DirectoryName, string(kind)+suffix),
 			},
 			warnings: rate.Sometimes{Interval: time.Minute},
 			counted:  map[Event]*weirv1.AuditEvent{}, originCounts: map[Origin]int{},

@@ -240,3 +240,30 @@ func TestUnreadableFileStopsNoWriteAndFloodsNoHolder(t *testing.T) {
 		require.InDelta(t, 15, historyCount.Load(), 5)
 	})
 }
+
+func TestCallsWithoutEffectDisplaceNoDestructiveEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, holder := openLog(vfs.NewMemFS()), openLog(vfs.NewMemFS())
+		defer log.Close()
+		defer holder.Close()
+		go log.CopyEvents(t.Context(), func(_ context.Context, request *weirv1.StoreAuditCopiesRequest) error {
+			return holder.StoreCopies(request)
+		})
+		synctest.Wait()
+		log.BeginChange(KindDestructive, Event{Detail: "deletion"}).RecordResult(nil)
+		failures := []error{errDenied, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "absent")}
+		for index := range 2 * rotationBytes / maxDetailBytes {
+			log.BeginChange(KindDestructive, Event{Detail: strings.Repeat("x", maxDetailBytes)}).RecordResult(failures[index%2])
+			synctest.Wait()
+		}
+		for _, source := range []*Log{log, holder} {
+			events, problems := listEvents(t, source, KindDestructive)
+			require.Empty(t, problems)
+			require.Len(t, events, 1)
+			require.Equal(t, "deletion", events[0].Detail)
+		}
+		info, err := log.queues[KindDestructive].files.fileSystem.Stat("/data/audit/destructive.jsonl.previous")
+		require.NoError(t, err)
+		require.InDelta(t, maxTombstoneBytes, info.Size, 2*maxDetailBytes)
+	})
+}
