@@ -312,6 +312,7 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
 		p.releaseSequences(0)
+		p.unnumbered = nil // No attempt of it can reach the new log.
 		p.id = 0
 		p.nextBeginIndex = 0
 		p.registeredUntil = 0

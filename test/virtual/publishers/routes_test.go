@@ -118,6 +118,32 @@ func TestCancelledKeyedAppendDelaysNoOtherBeyondTheFailover(t *testing.T) {
 	})
 }
 
+func TestCancelledKeyedAppendDelaysNoLaterLogOfItsName(t *testing.T) {
+	runOnBothPaths(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		leader := c.FindLeader(testLog)
+		publisher := newClientOf(c, leader, client.WithAppendTimeout(time.Minute))
+		_, err := publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("first"))
+		require.NoError(t, err)
+		leader.LosePower()
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(10*time.Millisecond, cancel)
+		_, err = publisher.AppendBatch(ctx, testLog, newKeyedBatch("cancelled"))
+		require.ErrorIs(t, err, client.ErrTimeout)
+		time.Sleep(3 * time.Second)
+		leader.Start()
+		time.Sleep(3 * time.Second)
+		_, err = c.ListOthers(leader)[0].Admin.DeleteLog(t.Context(), &weirv1.DeleteLogRequest{Name: testLog})
+		require.NoError(t, err)
+		c.CreateLogs(3, testLog)
+
+		startTime := time.Now()
+		_, err = publisher.AppendBatch(t.Context(), testLog, newKeyedBatch("last"))
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), time.Second)
+		require.Equal(t, []string{"last"}, listValues(t, c, testLog))
+	})
+}
+
 func TestUnknownNamesDelayNoLookupWithoutTheCatalogsMajority(t *testing.T) {
 	runOnBothPaths(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, "single")
