@@ -41,6 +41,7 @@ type Guard struct {
 	source       CatalogSource
 	synchronizer *synchronizer
 	rates        RateLimiters
+	waitingRates RateLimiters
 	firstRefresh sync.Once
 	// refreshed is closed when the refresh that firstRefresh starts has ended.
 	refreshed chan struct{}

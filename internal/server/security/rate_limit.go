@@ -4,22 +4,23 @@ import (
 	"context"
 	"math"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-// minPollInterval bounds the CPU time of a request that waits for its rate limit.
-const minPollInterval = 10 * time.Millisecond
+type tokenLimiter struct {
+	*rate.Limiter
+	// waitSlot has an element during Wait. With several reservations, a cancelled one would still delay the later ones.
+	waitSlot chan struct{}
+}
 
 // RateLimiters holds the token buckets of the tokens that have a rate limit and were used. The zero value is empty.
 type RateLimiters struct {
 	mutex sync.Mutex
 	// byHash is keyed by catalog.Token.Hash.
-	byHash map[string]*rate.Limiter
+	byHash map[string]*tokenLimiter
 	// prunedCount is the length of byHash after the latest removal of revoked tokens.
 	prunedCount int
 }
@@ -30,16 +31,20 @@ func (g *Guard) AllowRequest(caller Caller) bool {
 	return caller.token == nil || g.rates.AllowRequest(caller.token, g.source.Catalog())
 }
 
-// WaitForRequest is AllowRequest for a protocol that cannot refuse. It returns false if ctx ends first. It reserves nothing
-// while it waits, because that would leave the token's other calls no share.
+// WaitForRequest is AllowRequest for a protocol that cannot refuse. It returns false if ctx ends first. Requests that wait have
+// a bucket of their own: in a shared one, either they or the requests that are refused would get no share.
 func (g *Guard) WaitForRequest(ctx context.Context, caller Caller) bool {
-	for !g.AllowRequest(caller) {
-		timer.Wait(ctx, max(time.Second/time.Duration(caller.token.RateLimit), minPollInterval))
-		if ctx.Err() != nil {
-			return false
-		}
+	if caller.token == nil || caller.token.RateLimit == 0 {
+		return true
 	}
-	return true
+	limiter := g.waitingRates.findLimiter(caller.token, g.source.Catalog())
+	select {
+	case limiter.waitSlot <- struct{}{}:
+		defer func() { <-limiter.waitSlot }()
+		return limiter.Wait(ctx) == nil
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // AllowRequest is that of Guard for token, which may be nil.
@@ -47,14 +52,14 @@ func (r *RateLimiters) AllowRequest(token *catalog.Token, state *catalog.State) 
 	return token == nil || token.RateLimit == 0 || r.findLimiter(token, state).Allow()
 }
 
-func (r *RateLimiters) findLimiter(token *catalog.Token, state *catalog.State) *rate.Limiter {
+func (r *RateLimiters) findLimiter(token *catalog.Token, state *catalog.State) *tokenLimiter {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if limiter := r.byHash[token.Hash]; limiter != nil {
 		return limiter
 	}
 	if len(r.byHash) >= 2*r.prunedCount {
-		kept := make(map[string]*rate.Limiter)
+		kept := make(map[string]*tokenLimiter)
 		for hash, limiter := range r.byHash {
 			if state.TokenByHash(hash) != nil {
 				kept[hash] = limiter
@@ -62,7 +67,10 @@ func (r *RateLimiters) findLimiter(token *catalog.Token, state *catalog.State) *
 		}
 		r.byHash, r.prunedCount = kept, len(kept)
 	}
-	limiter := rate.NewLimiter(rate.Limit(token.RateLimit), int(min(token.RateLimit, math.MaxInt32)))
+	limiter := &tokenLimiter{
+		Limiter:  rate.NewLimiter(rate.Limit(token.RateLimit), int(min(token.RateLimit, math.MaxInt32))),
+		waitSlot: make(chan struct{}, 1),
+	}
 	r.byHash[token.Hash] = limiter
 	return limiter
 }
