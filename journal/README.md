@@ -221,6 +221,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [callers-5: the second holder of an offset continues in a recreated log](bug-callers-5-shared-offset.md)
 - [callers-6: `SetCursor` of a restarted consumer gets a false `ErrNotFound`](bug-callers-6-false-not-found.md)
 - [checkpoints-1: a recovery chooses a store with another log's first block](bug-checkpoints-1-foreign-survivor.md)
+- [clientcheck-1: deletions of absent logs erased the events of real deletions](bug-clientcheck-1-displaced-audit-events.md)
+- [clientcheck-2: a cancelled keyed append blocked the next log of its name](bug-clientcheck-2-cancelled-append-and-recreation.md)
+- [clientcheck-3: publishers above a rate limit starved the Kafka consumers of their token](bug-clientcheck-3-starved-fetches.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
