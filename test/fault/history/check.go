@@ -249,8 +249,7 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		}
 	}
 	for _, read := range reads {
-		if read.EndOffset > contents.FirstOffset && contents.isEnd(read.EndOffset) {
-			index := contents.CountRecordsBelow(read.EndOffset) - 1
+		if index := contents.CountRecordsBelow(read.EndOffset) - 1; index >= 0 && contents.isEnd(read.EndOffset) {
 			knownTimes[index] = min(knownTimes[index], read.EndTime)
 		}
 	}

@@ -182,3 +182,11 @@ func TestCheck(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyLogMayEndAtItsCreationOffset(t *testing.T) {
+	var c checker
+	c.checkReads(0, Contents{CreationOffset: 101}, []Read{{StartTime: 1, EndTime: 2, EndOffset: 101}})
+	if c.ReadCount != 1 || len(c.Counts) > 0 {
+		t.Errorf("verdict=%+v, expected one read and no violation", c.Verdict)
+	}
+}

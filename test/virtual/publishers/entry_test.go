@@ -219,6 +219,7 @@ func TestFastPublisherKeepsOneConnectionToEachNode(t *testing.T) {
 		}
 		// The client renews its standby at random times. That adds a connection during the handshake, and then removes one
 		// until the next read from that node.
+		require.LessOrEqual(t, slices.Max(openCounts), len(c.Nodes)+1)
 		for window := range slices.Chunk(openCounts, 10) {
 			require.Contains(t, window, len(c.Nodes), "openCounts=%v", openCounts)
 		}
