@@ -33,7 +33,7 @@ func (s *logService) SetCursor(
 		}
 		// The token 0 only fetches the current one.
 		refusesRewind := isUnfenced && (request.FencingToken == nil || *request.FencingToken != 0)
-		offset := request.Offset
+		offset := *s.resolveStartOffset(log, &request.Offset)
 		// The read also confirms that the node leads, and has sequenced the updates of earlier leaders.
 		if isCreationOffset := s.isCreationOffset(log, offset); isCreationOffset || refusesRewind {
 			position, err := localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})

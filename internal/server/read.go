@@ -76,6 +76,14 @@ func (s *logService) isCreationOffset(id ids.LogID, offset uint64) bool {
 	return log != nil && offset > 0 && offset == log.FirstOffset
 }
 
+// resolveStartOffset is catalog.Log.ResolveStartOffset for the log id. offset may be nil.
+func (s *logService) resolveStartOffset(id ids.LogID, offset *uint64) *uint64 {
+	if log := s.cluster.Catalog().Log(id); log != nil && offset != nil {
+		return new(log.ResolveStartOffset(*offset))
+	}
+	return offset
+}
+
 // readRecords reads from the local replica, and refuses an offset beyond the end of the log.
 func (s *logService) readRecords(ctx context.Context, localNode Node, request node.ReadRequest) (node.ReadResult, error) {
 	result, err := localNode.Read(ctx, request)
@@ -104,7 +112,7 @@ func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) 
 	}
 	return node.ReadRequest{
 		Log:                log,
-		From:               request.From,
+		From:               s.resolveStartOffset(log, request.From),
 		FromTime:           request.FromTimeUnixNanos,
 		Limit:              int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)),
 		MaxBytes:           int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)),

@@ -45,6 +45,15 @@ func (l *Log) MinOffset() uint64 {
 // IsFormerOffset reports whether offset belongs to a deleted log of the same name. Offset 0 is the start of every log.
 func (l *Log) IsFormerOffset(offset uint64) bool { return 0 < offset && offset < l.FirstOffset }
 
+// ResolveStartOffset returns 0 if offset is FirstOffset and a recovery has found the log without records, and otherwise offset. A
+// consumer at FirstOffset has read no record, although that offset then lies among those that the recovery has skipped.
+func (l *Log) ResolveStartOffset(offset uint64) uint64 {
+	if offset == l.FirstOffset && slices.ContainsFunc(l.Recoveries, func(recovery Recovery) bool { return recovery.Offset < offset }) {
+		return 0
+	}
+	return offset
+}
+
 // ChooseResumeOffset returns the ResumeOffset of recovery, which is about to be recorded for log.
 func (s *State) ChooseResumeOffset(log *Log, recovery Recovery) uint64 {
 	if s.ClusterVersion() < ids.ClusterVersion4 {

@@ -111,7 +111,7 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 			continue
 		}
 		// A negative offset becomes one beyond the end.
-		read := node.LogRead{Log: log.ID, From: uint64(partition.FetchOffset)}
+		read := node.LogRead{Log: log.ID, From: log.ResolveStartOffset(uint64(partition.FetchOffset))}
 		if log.IsFormerOffset(read.From) {
 			// After OFFSET_OUT_OF_RANGE, a consumer with the default auto.offset.reset would skip to the end.
 			read.From = 0

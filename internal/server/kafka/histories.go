@@ -78,10 +78,11 @@ func (s *Server) findEpochEnd(
 	if err != nil {
 		return -1, err
 	}
-	endOffset := min(result.EndOffset, ids.FindSharedOffset(log.ListRecoveryPoints(), epoch.FindGeneration(log, queried)))
+	sharedOffset := ids.FindSharedOffset(log.ListRecoveryPoints(), epoch.FindGeneration(log, queried))
+	endOffset := min(result.EndOffset, max(sharedOffset, log.FirstOffset))
 	views, errs := localNode.CaptureViews([]node.LogRead{{Log: log.ID}}, 0)
 	// A consumer truncates to the result. If a Fetch from there got OFFSET_OUT_OF_RANGE, it would skip to the end.
-	if views[0].Gaps.Skip(endOffset) < views[0].FirstOffset {
+	if views[0].Gaps.Skip(log.ResolveStartOffset(endOffset)) < views[0].FirstOffset {
 		endOffset = views[0].FirstOffset
 	}
 	return int64(endOffset), cmp.Or(errs[0], s.confirmHistory(localNode, log))

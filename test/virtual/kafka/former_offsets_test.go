@@ -180,3 +180,38 @@ func TestAllPartitionsOfARecreatedTopicStartTheirSequencesTogether(t *testing.T)
 		requireResults(nil, 1)
 	})
 }
+
+func TestFirstOffsetOfARecreatedTopicStaysValidAfterARecoveryWithoutRecords(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := recreateTopic(t, c, leader)
+		survivor := c.FindLeader(topicName)
+		formerEpoch := b.listOffset(topicName, earliestTimestamp).LeaderEpoch
+		for _, node := range c.ListOthers(survivor) {
+			node.Kill()
+		}
+		time.Sleep(2 * time.Second)
+		recoverTopic(t, survivor)
+		for range 2 {
+			c.AddNode().Start() // The log of the consumer groups needs a majority.
+		}
+		time.Sleep(5 * time.Second)
+		b = connectBroker(t, c, c.FindLeader(topicName))
+		firstOffset := b.listOffset(topicName, earliestTimestamp).Offset
+		require.Positive(t, firstOffset)
+		require.Equal(t, firstOffset, b.findEpochEnd(formerEpoch))
+		committer := c.NewKafkaClient("consumer")
+		requireCode(t, nil, commitOffset(t, committer, firstOffset, -1))
+
+		appendValues(c, survivor, "new")
+		time.Sleep(time.Second)
+		b = connectBroker(t, c, c.FindLeader(topicName))
+		require.Equal(t, []string{"new"}, b.fetchValues(firstOffset, b.getMetadata(topicName).Topics[0].Partitions[0].LeaderEpoch))
+		requireCode(t, nil, commitOffset(t, committer, firstOffset, -1))
+		require.Equal(t, b.listOffset(topicName, earliestTimestamp).Offset, fetchGroupOffset(t, committer))
+		page, err := survivor.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: topicName, From: new(uint64(firstOffset))})
+		require.NoError(t, err)
+		require.Len(t, page.Records, 1)
+		_, err = survivor.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: topicName, Name: "native", Offset: uint64(firstOffset)})
+		require.NoError(t, err)
+	})
+}

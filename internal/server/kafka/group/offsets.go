@@ -52,6 +52,7 @@ func (s *Service) OffsetCommit(
 				// Fetch continues such a consumer at offset 0. A refusal would fail its commits until the log has a record.
 				*cursor.offset = 0
 			} else if cursor.err == nil {
+				*cursor.offset = cursor.log.ResolveStartOffset(*cursor.offset)
 				// The log's leader checks the generation, so an outdated catalog lets no offset of a replaced history pass.
 				cursor.recoveryGeneration, cursor.err = epoch.FindCommittedGeneration(cursor.log, *cursor.offset, partition.LeaderEpoch)
 			}
