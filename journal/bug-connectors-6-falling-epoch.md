@@ -6,4 +6,5 @@
 - **Rejected:** continuing the term would need the deleted log's last one, which a forced deletion does not learn.
 - **Limit:** an epoch has 31 bits. A recreation takes 1 of 16,384 numbers, and a recovery or an undelete about 1,024. After that the epoch falls once, and running librdkafka consumers need a restart.
   It also falls for a name that was deleted below cluster version 5 or is not among the last 16,384, and for a log that a lost catalog alone knew.
+  A log that is only ever undeleted lasts 31 times. Numbering an undelete with 1 would need another place for the checksum that tells the sides of a network partition apart, so it is open as `epoch-wrap`.
 - **Test:** `TestPartitionNeverRepeatsAnOffsetOrLowersItsEpoch`.
