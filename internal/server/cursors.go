@@ -35,12 +35,12 @@ func (s *logService) SetCursor(
 		refusesRewind := isUnfenced && (request.FencingToken == nil || *request.FencingToken != 0)
 		offset := *s.resolveStartOffset(log, &request.Offset)
 		// The read also confirms that the node leads, and has sequenced the updates of earlier leaders.
-		if isCreationOffset := s.isCreationOffset(log, offset); isCreationOffset || refusesRewind {
+		if isResumeOffset := s.isResumeOffset(log, offset); isResumeOffset || refusesRewind {
 			position, err := localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})
 			if err != nil {
 				return nil, err
-			} else if isCreationOffset {
-				// A log without records takes only 0, which stays its start if a record arrives meanwhile.
+			} else if isResumeOffset {
+				// A history without records takes only its end, which stays that position if a record arrives meanwhile.
 				offset = min(offset, position.EndOffset)
 			}
 		}

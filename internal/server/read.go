@@ -69,11 +69,11 @@ func (s *logService) checkOffsetLog(id ids.LogID, offset *uint64) error {
 	return nil
 }
 
-// isCreationOffset reports whether offset is above 0, and is where the log id begins. The log's end is 0 until it has a record,
-// so both name its start.
-func (s *logService) isCreationOffset(id ids.LogID, offset uint64) bool {
+// isResumeOffset reports whether offset is above 0, and is where the present history of the log id has its first record. The log's end
+// is lower until that is appended, and both name one position.
+func (s *logService) isResumeOffset(id ids.LogID, offset uint64) bool {
 	log := s.cluster.Catalog().Log(id)
-	return log != nil && offset > 0 && offset == log.FirstOffset
+	return log != nil && offset > 0 && offset == log.MinOffset()
 }
 
 // resolveStartOffset is catalog.Log.ResolveStartOffset for the log id. offset may be nil.
@@ -90,7 +90,7 @@ func (s *logService) readRecords(ctx context.Context, localNode Node, request no
 	if err != nil || request.From == nil || *request.From <= result.EndOffset {
 		return result, err
 	}
-	if s.isCreationOffset(request.Log, *request.From) {
+	if s.isResumeOffset(request.Log, *request.From) {
 		result.NextOffset = result.EndOffset
 		return result, nil
 	}

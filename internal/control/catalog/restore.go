@@ -76,8 +76,8 @@ func (s *State) RestoreLog(placed Log, source RestoreSource) Log {
 	resumeOffset := skipOffsets(max(source.MaxOffset, source.Log.MinOffset())+2*skippedOffsets, nonce)
 	if source.IsDeleted {
 		resumeOffset = s.findUnusedOffset(source.Log)
-		if source.IsWhole && resumeOffset == source.NextOffset+1 {
-			resumeOffset = source.NextOffset // No other log has had the name.
+		if source.IsWhole && resumeOffset == source.NextOffset+1 && !s.hasDeletedSuccessor(source.Log, resumeOffset) {
+			resumeOffset = source.NextOffset
 		}
 	}
 	if !source.IsDeleted || log.Name != source.Log.Name {

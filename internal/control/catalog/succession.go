@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,6 +26,15 @@ func (s *State) findUnusedOffset(log *Log) (offset uint64) {
 		offset = max(offset, s.usedOffsets.findFirstOffset(name))
 	}
 	return offset
+}
+
+// hasDeletedSuccessor reports whether another deleted log with the name or the Kafka partition of log has begun at firstOffset, which
+// its consumers hold even if it had no record.
+func (s *State) hasDeletedSuccessor(log *Log, firstOffset uint64) bool {
+	return slices.ContainsFunc(log.listPredecessorNames(), func(name string) bool {
+		used := s.usedOffsets.findName(name)
+		return used.logID != 0 && used.logID != log.ID && used.firstOffset >= firstOffset
+	})
 }
 
 // succeedPredecessors completes log, which a delta creates without an Origin.

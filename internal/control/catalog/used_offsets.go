@@ -157,11 +157,12 @@ func (s *State) recordDeletion(log *Log, delta *Delta) {
 	switch endOffset, isKnown := delta.EndOffsets[uint64(log.ID)]; {
 	case !isKnown:
 		s.usedOffsets.addName(log.Name, skipOffsets(log.MinOffset(), uint64(log.ID)))
+	case endOffset == log.FirstOffset && s.ClusterVersion() >= ids.ClusterVersion5:
+		// The log has had no record, so its consumers may continue with the next record of that offset.
+		s.usedOffsets.addName(log.Name, endOffset)
 	case endOffset > 0:
 		// A consumer that has read every record holds endOffset itself.
 		s.usedOffsets.addName(log.Name, endOffset+1)
-	case s.ClusterVersion() >= ids.ClusterVersion5:
-		s.usedOffsets.addName(log.Name, 0)
 	}
 	if names := s.usedOffsets.recentNames; s.ClusterVersion() >= ids.ClusterVersion5 {
 		describeSuccession(&names[len(names)-1], former, log) // addName has copied the slice.

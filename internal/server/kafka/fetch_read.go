@@ -182,7 +182,8 @@ func (f *fetchCall) completeRead(ctx context.Context, read *partitionRead) (hasB
 		err = f.server.escalateReadError(log, readKey{log: log.ID, start: int64(selection.From)}, err)
 	}
 	result = raiseToFirstOffset(log, result)
-	if err == nil && selection.From > result.EndOffset {
+	// The next record gets MinOffset if the end is lower.
+	if err == nil && selection.From > result.EndOffset && selection.From != log.MinOffset() {
 		// A new leader may not yet know of all that its predecessor committed.
 		result, err = readOffsets(ctx, f.node, log)
 		if err == nil && selection.From > result.EndOffset {

@@ -215,3 +215,31 @@ func TestFirstOffsetOfARecreatedTopicStaysValidAfterARecoveryWithoutRecords(t *t
 		require.NoError(t, err)
 	})
 }
+
+func TestConsumerOfAnEmptyRecreatedTopicContinuesInItsUndeletedPredecessor(t *testing.T) {
+	for name, partitionCount := range map[string]int32{"same log name": 1, "other log name": 2} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Run(t, virtual.Options{NodeCount: 1, HasBackup: true}, func(t *testing.T, c *virtual.Cluster) {
+				b := connectBroker(t, c, c.Nodes[0])
+				requireCode(t, nil, b.createTopic(topicName, 1, 1))
+				requireCode(t, nil, b.produceBatch(newBatch("old")).ErrorCode)
+				original, err := c.Admin().DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: topicName})
+				require.NoError(t, err)
+				requireCode(t, nil, b.deleteTopic(topicName))
+				requireCode(t, nil, b.createTopic(topicName, partitionCount, 1))
+				offset := b.listOffset(topicName, earliestTimestamp).Offset
+				requireCode(t, nil, b.deleteTopic(topicName))
+				_, err = c.Admin().UndeleteLog(t.Context(), &weirv1.UndeleteLogRequest{Name: topicName, LogId: original.Id})
+				require.NoError(t, err)
+				c.FindLeader(topicName)
+
+				require.Empty(t, b.fetchValues(offset, -1))
+				committer := c.NewKafkaClient("consumer")
+				requireCode(t, nil, commitOffset(t, committer, offset, -1))
+				requireCode(t, nil, b.produceBatch(newBatch("new 1", "new 2")).ErrorCode)
+				require.Equal(t, []string{"new 1", "new 2"}, b.fetchValues(offset, -1))
+				require.Equal(t, offset, fetchGroupOffset(t, committer))
+			})
+		})
+	}
+}
