@@ -208,6 +208,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [backupcheck-1: a restore ended before uploaded records without a warning](bug-backupcheck-1-silent-early-end.md)
 - [backupcheck-2: a restore after a gap acknowledged the repeats of the records that it lacked](bug-backupcheck-2-keys-of-a-gap.md)
 - [backupcheck-3: after `weir backup init`, lost records counted as uploaded](bug-backupcheck-3-marks-of-a-lost-store.md)
+- [confirm-11: key files with damage in different blocks do not repair each other (open)](bug-confirm-11-damaged-key-files.md)
+- [confirm-12: the status says that the records of a moved log are in no log (open)](bug-confirm-12-false-archive-alarm.md)
+- [confirm-14: a former standby cannot carry its log after a crash of all nodes (open)](bug-confirm-14-standby-after-a-crash.md)
+- [evicted-copy-count: without a store, min_history_copies counts replicas that have evicted (open)](bug-evicted-copy-count.md)
 - [Restores that return less than was asked for](bug-inexact-restores.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)
@@ -335,6 +339,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [incidents-5: a deletion on a hung mount blocked all catalog changes of its node](bug-incidents-5-deletion-blocks-the-catalog.md)
 - [incidents-6 and incidents-7: calls on a hung mount never ended](bug-incidents-6-hung-mount.md)
 - [incidents-8: one failed fsync of a directory stopped a log's segment objects](bug-incidents-8-failed-directory-sync.md)
+- [inodes-exhausted: the status does not name a disk without free inodes (open)](bug-inodes-exhausted.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (partly open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
@@ -387,7 +392,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledgercheck-1: the repeat of a lost record was acknowledged as a duplicate](bug-ledgercheck-1-keys-of-a-lost-prefix.md)
 - [ledgercheck-2: a recovery from a replica on loan dropped the uploaded history](bug-ledgercheck-2-recovery-from-a-loan.md)
+- [limits-1: a returning zone costs more appends than a lost one (open)](bug-limits-1-returning-zone.md)
 - [limits-2: records wait 13 s after a node's return](bug-limits-2-two-rounds.md)
+- [lost-prefix-hint: a read in a lost prefix names an offset that fails too (open)](bug-lost-prefix-hint.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [memory-outside-shares: some buffers belong to no share of the memory limit](bug-memory-outside-shares.md)
 - [missing-copy: a restore emptied a log that was in none of the copies](bug-missing-copy.md)
@@ -416,6 +423,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
 - [operations-4: without the object store, a smaller log gave up its last readable copies](bug-operations-4-shrink-without-store.md)
 - [The origin of a deleted log was collected within that log's restore window](bug-origin-of-a-deleted-log.md)
+- [page-1 to page-8: faults of the status page (open)](bug-page-1-status-page.md)
 - [page-4: the status is healthy while the backup breaks its promise](bug-page-4-late-backup-problem.md)
 - [probe-aliasing: a leader with a small CPU quota was not replaced](bug-probe-aliasing-cpu-quota.md)
 - [procedures-1: `log recover` keeps a store without its first segment](bug-procedures-1-missing-first-segment.md)
@@ -426,11 +434,14 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
 - [publishers-1, publishers-2: successes through the entry node hid a wrong route](bug-publishers-1-hidden-route-failures.md)
 - [publishers-3: a cancelled keyed append blocked its log until its deadline](bug-publishers-3-cancelled-append.md)
+- [publishers-4: no timely failover after the round trip between zones has risen (open)](bug-publishers-4-risen-round-trip.md)
 - [publishers-5: unknown names blocked the lookups of existing logs](bug-publishers-5-blocked-lookups.md)
 - [publishers-6, publishers-7: appends were refused for a token that the file no longer had](bug-publishers-6-replaced-token.md)
+- [publishers-8: an entry node in another region triples the latency (open)](bug-publishers-8-distant-entry-node.md)
 - [publishers-9: a reader needed 3 s to bypass a cut link to its entry node](bug-publishers-9-reader-on-entry-session.md)
 - [The race detector crashed in virtual time](bug-race-detector-crash.md)
 - [record-1: a Kafka read-ahead panics when the node closes its replicas](bug-record-1-read-ahead-panic.md)
+- [record-2: weir verify fails on a healthy log whose records leave the disk meanwhile (open)](bug-record-2-verify-behind-a-trim.md)
 - [records-1: after a restart, a torn write in a recycled WAL file makes the node suspect](bug-records-1-unscanned-spares.md)
 - [records-2: a raised idempotency window does not extend the live keys](bug-records-2-raised-window.md)
 - [records-3: a leader with a stalled disk and one cut link is never replaced](bug-records-3-stalled-leader-with-cut-link.md)
@@ -491,12 +502,18 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [runbooks-1: copies that started beside their originals stopped the cluster](bug-runbooks-1-running-copy.md)
 - [runbooks-2: a restore during the upgrade reuses offsets without a recovery](bug-runbooks-2-older-candidate.md)
 - [runbooks-2: a later partition of a protected topic is not protected](bug-runbooks-2-unprotected-partition.md)
+- [runbooks-3: a rate limit ends a gRPC Tail at a follower (open)](bug-runbooks-3-rate-limited-tail.md)
 - [runbooks-3: a forced deletion leaves no archive on nodes of v0.2.0](bug-runbooks-3-unarchived-forced-deletion.md)
 - [runbooks-4: the catalog's recovery on one or two restored nodes times out, or recovers logs silently](bug-runbooks-4-restore-of-few-nodes.md)
+- [runbooks-4: the redundancy metrics omit a log that has one voter left (open)](bug-runbooks-4-silent-redundancy-metrics.md)
+- [runbooks-5: weir_logs_without_spare is stale for idle logs (open)](bug-runbooks-5-stale-spare-metric.md)
+- [runbooks-6: after a recovery of the catalog, a protected log refuses a longer retention (open)](bug-runbooks-6-protected-raise.md)
+- [runbooks-7: the memory rule of the upgrade from v0.3.0 is too low for cursors (open)](bug-runbooks-7-cursor-memory.md)
 - [runbooks-8: the longest archive lacked the newest records](bug-runbooks-8-split-archive.md)
 - [sarama-recreation, confirm-13: an empty recreated log has two first offsets](bug-sarama-recreation-first-offset.md)
 - [scale-1: two full followers stopped a log for good](bug-scale-1-full-followers.md)
 - [scale-2: one log at 40 MB/s outruns its backup](bug-scale-2-busy-log.md)
+- [scale-3: idle nodes with many logs miss the 30 s for a spare (open)](bug-scale-3-loans-of-many-logs.md)
 - [seal-1: a power loss destroyed an index that was already durable](bug-seal-1-index-durability.md)
 - [seed-failures: two of about 10,000 seeds fail](bug-seed-failures.md)
 - [silent-exit: a node ended without a message](bug-silent-exit.md)

@@ -11,3 +11,5 @@
 | page-6 | A name of 77 characters pushes all numbers out of a window of 1,280 px | Not examined |
 | page-7 | Persian text and joined emoji are shown as hex. Two cursors that differ by a space look equal | U+200C and U+200D count as unprintable, and spaces collapse |
 | page-8 | The keyboard focus jumps from a log's third consumer to its first within 6 s | Not examined |
+
+**Expected failures:** `TestFirstConsumersIncludeTheOneWithTheHighestTotalLag` (page-1), `TestProblemOfASlowNodeNamesItsLoadedLog` (page-2), `TestConsumerLagOmitsRecordsThatRetentionHasRemoved` (page-5). The others show only in a browser.

@@ -10,6 +10,6 @@
 
 **Result.** In virtual time 0.75 s instead of 3.2 s: the session is late after 0.6 s, and the standby's connection, the tunnel and the new stream take the rest.
 
-**Not changed.** An entry session gets no leader notices. If its node is frozen, and the standby becomes the leader, a reader can still wait for the 3 s.
+**Not changed.** An entry session gets no leader notices. If its node is frozen, and the standby becomes the leader, a reader can still wait for the 3 s (frozen-entry-reader). That is read from the code: in virtual time, 24 readers of a frozen entry node that led their log waited at most 0.6 s.
 
 **Test.** `TestReaderBypassesACutLinkToTheLeader`, on both paths.

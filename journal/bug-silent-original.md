@@ -7,4 +7,5 @@
 - **Test:** `TestOriginalThatIsStoppedForAWindowKeepsItsEvictedRecords`. Four tests that collect after a recovery now delete the lease first.
 - **Cost:** one more step after each recovery of the catalog. Until then the store grows, and erased records stay in it.
 - **Not chosen:** expiry once the lost nodes are replaced or decommissioned, or once one process has written leases in both histories. A copy does all of that too.
-- **Left:** a block-level copy has the history of its original, so it looks like a restart.
+- **Open, as block-level-copy:** such a copy has the history of its original, so it looks like a restart. If it deletes a log, the original can no longer read its evicted records a restore window later.
+- **Expected failure of block-level-copy:** `TestBlockLevelCopyDeletesNoEvictedRecordOfItsStoppedOriginal`.

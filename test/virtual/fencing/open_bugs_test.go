@@ -46,3 +46,41 @@ func TestDescriptionWithoutAReplicaHasTheRetentionThatARecoveredCatalogHasLost(t
 		})
 	})
 }
+
+func TestProtectedLogAcceptsALongerRetentionAfterACatalogRecovery(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	settings := &weirv1.LogSettings{Protected: true, RetentionMs: uint64(day.Milliseconds())}
+	runFixtureWithSettings(t, virtual.Options{}, settings, func(t *testing.T, f fixture) {
+		survivor := f.Nodes[0]
+		f.setRetention(survivor, 7*day)
+		f.isolateAndRecover(survivor, catalogLog)
+		f.healPartition()
+		f.WaitUntilHealthy()
+		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(30 * day.Milliseconds())), Confirm: true}
+		_, err := survivor.Admin.UpdateLog(f.newContext(time.Minute), request)
+		knownbug.ExpectFailure(t, "runbooks-6", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestRecoveryOffsetOfALostPrefixIsReadable(t *testing.T) {
+	t.Parallel()
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas, _ := f.createTail(false)
+		survivor := replicas[0]
+		f.isolateWithCatalog(survivor)
+		_, err := survivor.Admin.RecoverLog(f.newContext(time.Minute), &weirv1.RecoverLogRequest{Log: tailLog, FromNode: survivor.Name, Confirm: true})
+		require.NoError(t, err)
+		survivor.Disk.Files().SetHook(nil)
+		f.appendValues(survivor, tailLog, "later")
+		readFrom := func(offset uint64) error {
+			_, err := survivor.Logs.Read(f.newContext(callTimeout), &weirv1.ReadRequest{Log: tailLog, From: &offset})
+			return err
+		}
+		refusal := readFrom(0)
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, refusal)
+		require.NoError(t, readFrom(weirv1.ExtractError(refusal).FirstOffset))
+		err = readFrom(weirv1.ExtractError(refusal).RecoveryOffset)
+		knownbug.ExpectFailure(t, "lost-prefix-hint", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

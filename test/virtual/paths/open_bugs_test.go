@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -56,5 +58,27 @@ func TestSlowNodeThatIsAloneInItsRegionIsDegraded(t *testing.T) {
 		time.Sleep(maxResumeDelay)
 		leader := c.FindLeader(testLog)
 		knownbug.ExpectFailure(t, "distant-slow-node", func(t require.TestingT) { require.NotEqual(t, slow.Name, leader.Name) })
+	})
+}
+
+// TestLogsResumeAfterTheLossOfARegion has nodes that start at this distance. Of many logs, some have a split vote in every run.
+func TestLogsResumeInTimeAfterTheRoundTripHasRisen(t *testing.T) {
+	t.Parallel()
+	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		load := loadgen.Config{Logs: 30, Rate: 60, Duration: 4 * time.Second, Deadline: maxResumeDelay, RecordBytes: 100}
+		publisher := c.NewClient(virtual.ClientHost, client.WithAppendTimeout(maxResumeDelay))
+		require.Zero(t, c.StartLoadFrom(publisher, load)().CountMissed())
+		for _, node := range c.Nodes {
+			faults := &weirv1.Faults{NetworkDelayNanos: new(int64(150 * time.Millisecond))}
+			_, err := node.Admin.SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: node.Name, Faults: faults})
+			require.NoError(t, err)
+		}
+		time.Sleep(30 * time.Second)
+		require.Zero(t, c.StartLoadFrom(publisher, load)().CountMissed())
+		waitForResult := c.StartLoadFrom(publisher, load)
+		c.FindLeader(load.FormatLogName(0)).LosePower()
+		result := waitForResult()
+		knownbug.ExpectFailure(t, "publishers-4", func(t require.TestingT) { require.Zero(t, result.CountMissed()) })
 	})
 }

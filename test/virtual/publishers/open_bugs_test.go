@@ -66,3 +66,34 @@ func TestDelayedResponsesToARarePublisherAreNoEvidenceOfASlowLeader(t *testing.T
 		knownbug.ExpectFailure(t, "stale-clock-reading", func(t require.TestingT) { require.Less(t, roundTripMs, marginMs) })
 	})
 }
+
+// Each client draws its entry node, so all of them get the leader's region in fewer than one run of 10^9.
+func TestPublishersInTheLeadersRegionTakeOneRoundTrip(t *testing.T) {
+	const roundTrip, publisherCount = 100 * time.Millisecond, 20
+	options := virtual.Options{Zones: []string{"a", "b", "c"}, GetZoneRoundTrip: func(string, string) time.Duration { return roundTrip }}
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		_, err := c.Admin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{testLog}, Settings: &weirv1.LogSettings{LeaderZone: "a"}})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		require.Equal(t, "a", c.FindLeader(testLog).Settings.Zone)
+		measureMaxLatency := func() (maxLatency time.Duration) {
+			for range publisherCount {
+				publisher := c.NewClient(virtual.ClientHost)
+				var latency time.Duration
+				for range 3 { // The first ones also connect.
+					startTime := time.Now()
+					_, err := publisher.Append(t.Context(), testLog, client.Record{})
+					require.NoError(t, err)
+					latency = time.Since(startTime)
+				}
+				require.NoError(t, publisher.Close())
+				maxLatency = max(maxLatency, latency)
+			}
+			return maxLatency
+		}
+		require.Less(t, measureMaxLatency(), 2*roundTrip)
+		addIdleClients(t, c)
+		maxLatency := measureMaxLatency()
+		knownbug.ExpectFailure(t, "publishers-8", func(t require.TestingT) { require.Less(t, maxLatency, 2*roundTrip) })
+	})
+}
