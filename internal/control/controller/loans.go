@@ -40,14 +40,21 @@ func (r *round) isAbsent(log *logHistory, replica ids.ReplicaID) bool {
 	return r.isLostFor(log, replica) || (isUnusable && r.getAbsence(node) >= min(r.lendAfter, r.repairAfter))
 }
 
-// isLostFor reports whether replica is on a lost node, and cannot serve log on loan. One on a decommissioning node can while
-// a home voter has yet to copy the history, because H1 then admits no new replica.
+// isLostFor reports whether replica is on a lost node, and cannot serve log on loan. One on a decommissioning node can until
+// the other voters include a majority with the history, because H1 admits no new replica before that.
 func (r *round) isLostFor(log *logHistory, replica ids.ReplicaID) bool {
-	node, home := r.getNode(replica.Node()), log.ListHomeVoters()
-	if node.Node == nil || node.State != catalog.NodeDecommissioning || slices.Contains(home, replica) || !log.hasHistory(replica) {
+	node := r.getNode(replica.Node())
+	isDecommissioning := node.Node != nil && node.State == catalog.NodeDecommissioning
+	if !isDecommissioning || slices.Contains(log.ListHomeVoters(), replica) || !log.hasHistory(replica) {
 		return node.isLost
 	}
-	return !slices.ContainsFunc(home, func(voter ids.ReplicaID) bool { return !log.isComplete(voter) && !r.isAbsent(log, voter) })
+	completeCount := 0
+	for _, voter := range log.Voters {
+		if voter != replica && log.isComplete(voter) {
+			completeCount++
+		}
+	}
+	return completeCount > log.ReplicaCount/2
 }
 
 // isOverdue reports whether the node of an absent replica is no longer expected to return.

@@ -32,7 +32,7 @@ func requireSpare(t *testing.T, second, survivor *virtual.Node) {
 	require.NoError(t, virtual.Retry(t.Context(), 5*time.Second, func(ctx context.Context) error {
 		_, err := survivor.Logs.Append(ctx, &weirv1.AppendRequest{Log: sparedLog, Records: []*weirv1.Record{{Value: []byte("last")}}})
 		return err
-	}))
+	}), "before the loss of %s: %v", second.Name, description)
 }
 
 func TestNodeThatIsDisconnectedFromItsPeersGetsALoan(t *testing.T) {
