@@ -401,6 +401,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A move never ended beside a voter with a full disk](bug-move-livelock-full-successor.md)
 - [offsetcheck-1: a plain cursor update still lowered a cursor that was being raised](bug-offsetcheck-1-overlapping-cursor-updates.md)
 - [offsetcheck-2: a producer stalls on a recreated topic with many partitions](bug-offsetcheck-2-many-recreated-partitions.md)
+- [offsetcheck-3: consumers of an empty recreated topic stop when its predecessor is undeleted](bug-offsetcheck-3-undelete-after-an-empty-successor.md)
+- [offsetcheck-4: consumers cannot read a recreated topic that was recovered without records](bug-offsetcheck-4-recovery-of-an-empty-successor.md)
 - [offsets-1: a change of a topic that was being deleted was acknowledged](bug-offsets-1-update-during-deletion.md)
 - [operations-1: an undeleted partition of a protected topic is not protected](bug-operations-1-undeleted-partition.md)
 - [operations-2: a restore into the source's own cluster ignored `--object-store`](bug-operations-2-restore-ignores-a-copy.md)
