@@ -561,6 +561,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
 - [two-lossy-replicas: appends rarely miss beside two replicas with packet loss (open)](bug-two-lossy-replicas.md)
 - [unchecked-drop, inherited-drop: stores were deleted without a check of their objects](bug-unchecked-drop.md)
+- [undeleted-history: the objects of a history that a rollback has discarded stay in the store (open)](bug-undeleted-history.md)
 - [Recoveries got less than their share of a disk (uneven-disk-shares)](bug-uneven-disk-shares.md)
 - [unknown-producer: an idempotent librdkafka producer stops after a failover](bug-unknown-producer-librdkafka.md)
 - [unlisted-cursor: a group's listing and deletion miss a cursor from `weir cursor set` (partly open)](bug-unlisted-cursor-group-deletion.md)

@@ -5,3 +5,4 @@
 - **Fix:** it puts up to 32 at a time. A log is pending while it lacks the key objects of removed records, or once a change of its cursors has missed a round.
 - **Left:** the age of such keys and cursors counts from when the present leader has noticed them.
 - **Tests:** `TestKeysOfManyLogsFollowTheirFirstCheckpointWithinSeconds`, `TestStatusCountsPendingCursorsAndKeys`.
+- **Open, as restore-key-gap:** the first checkpoint still precedes the key objects. A log that is restored from in between refuses keyed appends (`TestRestoreAtTheStartOfABackupTakesKeyedAppends`, an expected failure).
