@@ -11,14 +11,12 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const sparedLog = "orders"
-
-// minElectionLinkRate, in bytes per second, separates the case of journal/bug-saturated-election.md from the tests of spares.
-const minElectionLinkRate = 400_000
 
 func describeSparedLog(t *testing.T, node *virtual.Node) *weirv1.DescribeLogResponse {
 	description, err := node.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: sparedLog})
@@ -74,39 +72,64 @@ func TestNodeThatIsDisconnectedFromItsPeersGetsALoan(t *testing.T) {
 	}
 }
 
+// On the slow link, the successor takes so long for its tail that the log has a loan before the first loss.
+const slowLinkRate, fastLinkRate = 8 << 20 / 100, 40 << 20 / 100
+
+// loseNodeDuringDecommissioning decommissions replicas[2], whose successor needs 100 s for the history at bytesPerSecond, and
+// kills replicas[0] meanwhile. It returns once the log has a spare again.
+func loseNodeDuringDecommissioning(t *testing.T, c *virtual.Cluster, bytesPerSecond int64) (replicas []*virtual.Node) {
+	const recordBytes = 512 << 10
+	historyBytes := 100 * bytesPerSecond
+	c.CreateLogs(3, sparedLog)
+	for range (historyBytes + recordBytes - 1) / recordBytes {
+		request := &weirv1.AppendRequest{Log: sparedLog, Records: []*weirv1.Record{{Value: make([]byte, recordBytes)}}}
+		_, err := c.Nodes[0].Logs.Append(t.Context(), request)
+		require.NoError(t, err)
+	}
+	replicas = c.FindReplicas(sparedLog)
+	for _, node := range c.ListOthers(replicas...) {
+		c.Network.SetInterface(node.Name, network.Conditions{}, network.Conditions{BytesPerSecond: bytesPerSecond})
+	}
+	leaving := replicas[2]
+	_, err := c.Admin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: leaving.Name})
+	require.NoError(t, err)
+	time.Sleep(30 * time.Second)
+	require.True(t, slices.ContainsFunc(describeSparedLog(t, leaving).Replicas, func(replica *weirv1.ReplicaStatus) bool {
+		return replica.MissingHistoryBytes > uint64(historyBytes/2)
+	}))
+	replicas[0].Kill()
+	requireSpare(t, leaving)
+	return replicas
+}
+
+// The stall depends on the order of events, and shows in about half of the runs.
+func TestMajorityElectsALeaderWhileAFetchSaturatesAVotersLink(t *testing.T) {
+	t.Parallel()
+	const maxRunCount = 25
+	var err error
+	for runIndex := 0; runIndex < maxRunCount && err == nil && !t.Failed(); runIndex++ {
+		virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
+			replicas := loseNodeDuringDecommissioning(t, c, slowLinkRate)
+			err = appendAfterLoss(t.Context(), replicas[1], replicas[2])
+		})
+	}
+	knownbug.ExpectFailure(t, "saturated-election", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestDecommissioningNodeIsASpareUntilItsSuccessorHasTheHistory(t *testing.T) {
 	t.Parallel()
-	// On the slower link the successor takes so long for its tail that the log has a loan before the loss.
-	for name, historyBytes := range map[string]int64{"successor votes": 40 << 20, "successor has a loan": 8 << 20} {
-		t.Run(name, func(t *testing.T) { testLossDuringDecommissioning(t, historyBytes) })
+	for name, bytesPerSecond := range map[string]int64{"successor votes": fastLinkRate, "successor has a loan": slowLinkRate} {
+		t.Run(name, func(t *testing.T) { testLossDuringDecommissioning(t, bytesPerSecond) })
 	}
 }
 
-func testLossDuringDecommissioning(t *testing.T, historyBytes int64) {
+func testLossDuringDecommissioning(t *testing.T, bytesPerSecond int64) {
 	t.Parallel()
 	virtual.Run(t, virtual.Options{NodeCount: 6}, func(t *testing.T, c *virtual.Cluster) {
-		const recordBytes = 512 << 10
-		c.CreateLogs(3, sparedLog)
-		for range historyBytes / recordBytes {
-			request := &weirv1.AppendRequest{Log: sparedLog, Records: []*weirv1.Record{{Value: make([]byte, recordBytes)}}}
-			_, err := c.Nodes[0].Logs.Append(t.Context(), request)
-			require.NoError(t, err)
-		}
-		replicas := c.FindReplicas(sparedLog)
-		for _, node := range c.ListOthers(replicas...) {
-			c.Network.SetInterface(node.Name, network.Conditions{}, network.Conditions{BytesPerSecond: historyBytes / 100})
-		}
+		replicas := loseNodeDuringDecommissioning(t, c, bytesPerSecond)
 		leaving := replicas[2]
-		_, err := c.Admin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: leaving.Name})
-		require.NoError(t, err)
-		time.Sleep(30 * time.Second)
-		require.True(t, slices.ContainsFunc(describeSparedLog(t, leaving).Replicas, func(replica *weirv1.ReplicaStatus) bool {
-			return replica.MissingHistoryBytes > uint64(historyBytes/2)
-		}))
-		replicas[0].Kill()
-		requireSpare(t, leaving)
-		if historyBytes < minElectionLinkRate*100 {
-			c.Network.Heal()
+		if bytesPerSecond == slowLinkRate {
+			c.Network.Heal() // TestMajorityElectsALeaderWhileAFetchSaturatesAVotersLink keeps the limit.
 		}
 		require.NoError(t, appendAfterLoss(t.Context(), replicas[1], leaving))
 
