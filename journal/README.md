@@ -468,6 +468,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [replicas-5: a node that was cut off on its peer port got no loan and no repair](bug-replicas-5-disconnected-peer-port.md)
 - [replicas-6: retention and keyed appends stopped after a loan and the loss of the catalog's majority](bug-replicas-6-loan-without-key-files.md)
 - [replicas-7: no spare after a loss during a decommissioning](bug-replicas-7-loss-during-decommissioning.md)
+- [saturated-election: no leader while a fetch saturates a needed voter's link](bug-saturated-election.md)
 - [replicas-8: a full disk kept the replicas that had moved away](bug-replicas-8-moved-replica-on-a-full-disk.md)
 - [replicas-9: a tail deleted the intact segments of an inherited store](bug-replicas-9-inherited-segments.md)
 - [rest-window: the start of a snapshot delayed a busy disk's commits by over 40 ms](bug-rest-window-overshoot.md)
