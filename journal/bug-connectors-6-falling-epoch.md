@@ -8,4 +8,4 @@
   It also falls for a name that was deleted below cluster version 5 or is not among the last 16,384, and for a log that a lost catalog alone knew.
   A log that is only ever undeleted lasts 31 times. Numbering an undelete with 1 would need another place for the checksum that tells the sides of a network partition apart, so it is open as `epoch-wrap`.
 - **Test:** `TestPartitionNeverRepeatsAnOffsetOrLowersItsEpoch`.
-- **Expected failure of epoch-wrap:** `TestLeaderEpochRisesThroughManyUndeletes`.
+- **Expected failure of epoch-wrap:** `TestLeaderEpochRisesThroughManyUndeletes`, `TestHistoryNumberRisesForANameThatVersion4HasDeleted`.
