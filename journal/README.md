@@ -227,7 +227,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [checkpoints-1: a recovery chooses a store with another log's first block](bug-checkpoints-1-foreign-survivor.md)
 - [clientcheck-1: deletions of absent logs erased the events of real deletions](bug-clientcheck-1-displaced-audit-events.md)
 - [clientcheck-2: a cancelled keyed append blocked the next log of its name](bug-clientcheck-2-cancelled-append-and-recreation.md)
-- [clientcheck-3: publishers above a rate limit starved the Kafka consumers of their token](bug-clientcheck-3-starved-fetches.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
@@ -295,6 +294,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
 - [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
 - [extra-connection: a test counted connections during a renewal of the standby](bug-extra-connection-standby-renewal.md)
+- [Publishers above a rate limit slowed the Kafka consumers of their token](bug-fetch-rate-limit-share.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [field-2: a node never joins through a DNS name of several addresses](bug-field-2-join-name.md)
 - [A recovery under `--throttle-writers` never ended (flakes-1)](bug-flakes-1-throttle-between-rounds.md)
