@@ -48,6 +48,8 @@ type logProgress struct {
 	// inheritedTime on.
 	requestedIndex, inheritedIndex uint64
 	inheritedTime                  time.Time
+	// hasInheritedTails means that a former leader or process has recorded tail objects, which this one has not repeated.
+	hasInheritedTails bool
 	// sentIndex is that of the last checkpoint in a tail object, whatever has become of its upload.
 	sentIndex uint64
 	// settledIndex is an applied index at which the log needs no tail object and no entry, or 0.
@@ -186,11 +188,32 @@ func (t *progressTable) addCapture(c *capture) logProgress {
 	progress.uploads = progress.uploads.Merge(c.committed, c.time.UnixNano())
 	if progress.term != c.term && progress.uploads.HasUncoveredTail() {
 		progress.inheritedIndex, progress.inheritedTime = cmp.Or(progress.uploads.Tail.Index, c.mark.Index), c.time.Add(inheritedTailAge)
+		// The first mark of a restored log is the end of its origin, and names no tail object.
+		progress.hasInheritedTails = progress.uploads.Tail.Index != 0
 	}
 	progress.term, progress.formerByte = c.term, c.former.EndByte
 	progress.endIndex, progress.endByte = max(progress.endIndex, c.mark.Index), max(progress.endByte, c.mark.Byte)
 	progress.attachTail(c.time)
 	return *progress
+}
+
+// recordSentRanges precedes the upload of the tail object that has ranges.
+func (t *progressTable) recordSentRanges(ranges []tailRange) {
+	for _, sent := range ranges {
+		t.updateProgress(sent.capture.log, sent.capture.history, func(p *logProgress) { p.sentIndex = max(p.sentIndex, sent.mark.Index) })
+	}
+}
+
+// takeInheritedCopies returns each log once per term that still copies a former history at its inheritedTime.
+func (t *progressTable) takeInheritedCopies(now time.Time) (logs []ids.LogID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for log, progress := range t.logs {
+		if progress.hasInheritedTails && progress.isCopying() && !now.Before(progress.inheritedTime) {
+			progress.hasInheritedTails, logs = false, append(logs, log)
+		}
+	}
+	return logs
 }
 
 func (t *progressTable) listLogs() []ids.LogID {

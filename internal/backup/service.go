@@ -216,6 +216,7 @@ func (s *Service) watchStore(ctx context.Context) {
 			continue
 		}
 		err := s.checkStore(ctx)
+		s.tiering.storeLoss.recordCheck(err, s.unprobedBucket.Load() != nil)
 		if err != nil && errors.Is(err, objectstore.ErrUnknown) && s.bucket.Load() != nil {
 			delay = tailInterval
 			continue

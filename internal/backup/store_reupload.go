@@ -76,7 +76,7 @@ func (a *auditor) startReupload(ctx context.Context, local *node.Node, target *b
 	}
 	started := reupload{entry: entry, term: status.term}
 	if progress := a.progress.addCapture(c); progress.isCopying() {
-		if err := a.repeatTails(ctx, target, entry.ID); err != nil {
+		if _, err := a.repeatTails(ctx, target, []ids.LogID{entry.ID}); err != nil {
 			return err
 		}
 	} else {

@@ -100,6 +100,7 @@ func (a *tailAuditor) auditTails(ctx context.Context, target *bucket.Bucket) err
 		a.hasLostTail = false
 		a.replaceTails(a.progress.listLogs())
 	}
+	a.requestInheritedTails()
 	return a.repeatRequestedTails(ctx, target)
 }
 

@@ -3,8 +3,10 @@ package backup
 // This file uploads again what a lost or damaged tail object may have had.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -30,49 +32,101 @@ func (s *Service) replaceTails(logs []ids.LogID) {
 	s.requestSegments()
 }
 
-// repeatRequestedTails keeps the logs in s.tailRepairs that fail.
-func (s *Service) repeatRequestedTails(ctx context.Context, target *bucket.Bucket) (err error) {
+// requestInheritedTails does for the logs that copy a former history what logProgress.inheritedIndex does for the others.
+func (s *Service) requestInheritedTails() {
+	for _, log := range s.progress.takeInheritedCopies(time.Now()) {
+		s.tailRepairs.Store(log, true)
+	}
+}
+
+// repeatRequestedTails keeps the logs in s.tailRepairs that fail, and that the node still leads.
+func (s *Service) repeatRequestedTails(ctx context.Context, target *bucket.Bucket) error {
+	var logs []ids.LogID
 	for key := range s.tailRepairs.Range {
-		log := key.(ids.LogID)
-		s.tailRepairs.Delete(log)
-		if logErr := s.repeatTails(ctx, target, log); logErr != nil {
-			s.tailRepairs.Store(log, true)
-			err = fmt.Errorf("log_id=%d: %w", log, logErr)
+		s.tailRepairs.Delete(key)
+		if log := key.(ids.LogID); s.progress.getProgress(log).term != 0 {
+			logs = append(logs, log)
 		}
+	}
+	failedLogs, err := s.repeatTails(ctx, target, logs)
+	for _, log := range failedLogs {
+		s.tailRepairs.Store(log, true)
 	}
 	return err
 }
 
-// repeatTails puts all that log has after its former history into tail objects. It records no mark.
-func (s *Service) repeatTails(ctx context.Context, target *bucket.Bucket, log ids.LogID) error {
+// repeatTails puts all that logs have after their former histories into tail objects, which they share. It records no mark.
+func (s *Service) repeatTails(ctx context.Context, target *bucket.Bucket, logs []ids.LogID) (failedLogs []ids.LogID, err error) {
 	local := s.member.Node()
-	if local == nil {
-		return nil
+	if local == nil || len(logs) == 0 {
+		return nil, nil
 	}
-	c, err := captureLog(local, log)
+	repeater := tailRepeater{Service: s, frameCopier: s.newFrameCopier(local), target: target}
+	for index, log := range logs {
+		readErr, storeErr := repeater.addLog(ctx, log)
+		if storeErr == nil && index == len(logs)-1 {
+			storeErr = repeater.putObject(ctx)
+		}
+		if readErr = wrapReadError(log, readErr); readErr != nil {
+			failedLogs, err = append(failedLogs, log), cmp.Or(err, readErr)
+		}
+		if storeErr != nil {
+			for _, unsaved := range repeater.ranges {
+				failedLogs = append(failedLogs, unsaved.capture.log)
+			}
+			return append(failedLogs, logs[index+1:]...), fmt.Errorf("repeat the tail objects of log_id=%d: %w", repeater.ranges[0].capture.log, storeErr)
+		}
+	}
+	return failedLogs, err
+}
+
+// tailRepeater is the state of one call of repeatTails.
+type tailRepeater struct {
+	*Service
+	*frameCopier
+	target *bucket.Bucket
+	// ranges describes the content of the copier's object. A failed putObject keeps it.
+	ranges []tailRange
+}
+
+// addLog puts each object that becomes full.
+func (r *tailRepeater) addLog(ctx context.Context, log ids.LogID) (readErr, storeErr error) {
+	c, err := captureLog(r.local, log)
 	if c == nil {
-		return wrapReadError(log, err)
+		return err, nil
 	}
 	mark := c.committed.Segment
 	if mark.Byte < c.former.EndByte {
-		formerEnd, err := findFormerEnd(local, c)
+		formerEnd, err := findFormerEnd(r.local, c)
 		if err != nil {
-			return wrapReadError(log, err)
+			return err, nil
 		}
 		mark = createMark(formerEnd)
 	}
-	for copier := s.newFrameCopier(local); c.mark.IsAfter(mark); {
+	for c.mark.IsAfter(mark) && storeErr == nil {
 		startByte := mark.Byte
-		mark, err = copier.copyRange(ctx, c, getPosition(mark))
+		mark, err = r.copyRange(ctx, c, getPosition(mark))
 		if err != nil {
-			return wrapReadError(log, err)
+			return err, nil
 		}
-		name, err := target.PutTail(ctx, s.member.NodeID(), &copier.builder)
-		if err != nil {
-			return err
+		r.ranges = append(r.ranges, tailRange{capture: c, mark: mark})
+		r.tiering.replacedBytes.Add(mark.Byte - startByte)
+		if r.isFull() {
+			storeErr = r.putObject(ctx)
 		}
-		s.ownTails.addTail(name, []tailRange{{capture: c, mark: mark}})
-		s.tiering.replacedBytes.Add(mark.Byte - startByte)
 	}
-	return nil
+	return nil, storeErr
+}
+
+func (r *tailRepeater) putObject(ctx context.Context) error {
+	if len(r.ranges) == 0 {
+		return nil
+	}
+	r.progress.recordSentRanges(r.ranges)
+	name, err := r.target.PutTail(ctx, r.member.NodeID(), &r.builder)
+	if err == nil {
+		r.ownTails.addTail(name, r.ranges)
+		r.ranges = nil
+	}
+	return err
 }

@@ -251,9 +251,7 @@ func (r *tailRound) startObject(ctx context.Context) {
 	}
 	builder, ranges := r.takeBuilder(), r.ranges
 	r.ranges = nil
-	for _, sent := range ranges {
-		r.progress.updateProgress(sent.capture.log, sent.capture.history, func(p *logProgress) { p.sentIndex = max(p.sentIndex, sent.mark.Index) })
-	}
+	r.progress.recordSentRanges(ranges)
 	var name string
 	r.pipeline.startPut(func() (err error) {
 		name, err = r.target.PutTail(ctx, r.member.NodeID(), builder)

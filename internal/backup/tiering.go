@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/backup/bucket"
 	"github.com/saltmarsh/weir/internal/backup/objectsource"
@@ -38,6 +39,7 @@ type Tiering struct {
 	policy       EvictionPolicy
 	service      atomic.Pointer[Service]
 	tailRequests tailRequester
+	storeLoss    storeLossState
 	// fillTime is until when missing ranges are filled without asking the store, in Unix nanoseconds.
 	fillTime      atomic.Int64
 	replacedBytes atomic.Uint64
@@ -52,6 +54,7 @@ type Tiering struct {
 // NewTiering returns the Tiering of a node that has memoryLimit.
 func NewTiering(memoryLimit int64, policy EvictionPolicy) *Tiering {
 	t := &Tiering{policy: policy, holders: holderTable{isCopied: map[*catalog.Log]bool{}}}
+	t.storeLoss.startTime = time.Now()
 	t.tailRequests.requests = make(chan struct{}, 1)
 	t.Source = objectsource.New(budget.ObjectCache.ComputeBytes(memoryLimit), t.listLocations)
 	return t

@@ -76,6 +76,8 @@ type Config struct {
 	Objects ObjectSource
 	// Uploads, unless it is nil, makes the replicas keep their new frames for an upload.
 	Uploads engine.UploadRequester
+	// IsStoreLost, unless it is nil, is that of replica.Host. It is goroutine-safe and does not block.
+	IsStoreLost func() bool
 	// IgnoresBackup lets retention remove records that are not in the object store of the cluster.
 	IgnoresBackup bool
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.

@@ -27,6 +27,7 @@ func (n *Node) newShardSet() *shard.Set {
 		MaxAppendBytes:    n.config.MaxAppendBytes,
 		ThreadCount:       n.config.ThreadCount,
 		GetClusterVersion: n.config.GetClusterVersion,
+		IsStoreLost:       n.config.IsStoreLost,
 		OnLeadership:      n.config.OnLeadership,
 		SearchTrim:        n.queueTrimSearch,
 		EntryCacheBytes:   n.pool.Limits().EntryCacheBytes,

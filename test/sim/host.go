@@ -290,3 +290,5 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 }
 
 func (h *host) GetFirstStoredOffset() uint64 { return 0 }
+
+func (h *host) IsStoreLost() bool { return false }

@@ -162,6 +162,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	clusterConfig.Node.Objects = tiering
 	if stores.URL != "" {
 		clusterConfig.Node.Uploads = tiering.UploadRequester()
+		clusterConfig.Node.IsStoreLost = tiering.IsStoreLost
 	}
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {

@@ -331,4 +331,6 @@ func (m *benchmarkMember) SearchTrim(sequencer.TrimSearch) {}
 
 func (m *benchmarkMember) GetFirstStoredOffset() uint64 { return 0 }
 
+func (m *benchmarkMember) IsStoreLost() bool { return false }
+
 func (m *benchmarkMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -23,6 +23,8 @@ type Host interface {
 	ClusterVersion() ids.ClusterVersion
 	// GetFirstStoredOffset returns sequencer.Policy.FirstStoredOffset, or 0 if only applied trims remove records.
 	GetFirstStoredOffset() uint64
+	// IsStoreLost reports whether the node's object store may lack what the upload marks of any log name. A change causes no input.
+	IsStoreLost() bool
 	// SearchTrim asks the store for search, and answers with OnTrimSearched. The replica repeats an unanswered search.
 	SearchTrim(search sequencer.TrimSearch)
 	// GetHealth returns the latest known health of a peer or of the local node, which nobody may modify.

@@ -12,7 +12,7 @@ import (
 const maintenanceInterval = time.Second
 
 // maintenancePollInterval is how often an idle leader checks what causes no input: whether other logs need the memory that
-// it has borrowed, and whether its store begins after the log.
+// it has borrowed, whether its store begins after the log, and whether its object store is back.
 const maintenancePollInterval = 10 * time.Second
 
 // searchTimeout is the time after which a leader repeats a Host.SearchTrim.
@@ -74,7 +74,8 @@ func (r *Replica) runMaintenance(now time.Duration) {
 		return
 	}
 	settingsTime := r.findSettingsTime(now)
-	plan := r.state.PlanMaintenance(r.buildPolicy(), r.core.Term(), now)
+	policy := r.buildPolicy()
+	plan := r.state.PlanMaintenance(policy, r.core.Term(), now)
 	switch {
 	case settingsTime <= now:
 		// The plan depends on the settings, so it is made again after their commit.
@@ -92,7 +93,8 @@ func (r *Replica) runMaintenance(now time.Duration) {
 			r.proposeControl(now, plan.EncodePayload())
 		}
 	}
-	if r.host.GetFirstStoredOffset() > r.state.FirstOffset() || r.isBorrowingProducerMemory() {
+	awaitsStore := policy.WaitsForUploads && policy.NeedsReupload && r.state.Settings().Retention != sequencer.Retention{}
+	if r.host.GetFirstStoredOffset() > r.state.FirstOffset() || r.isBorrowingProducerMemory() || awaitsStore {
 		m.planTime = min(m.planTime, now+maintenancePollInterval)
 	}
 	if plan.Search != nil {
@@ -118,7 +120,7 @@ func (r *Replica) buildPolicy() sequencer.Policy {
 		NeedsKeyMemory: r.maintenance.hasRefusedKey, ProducerQuotaBytes: r.computeProducerQuota(),
 		TermStartTime: r.maintenance.termStartTime, WallClock: r.host.WallClock(),
 		FirstStoredOffset: r.host.GetFirstStoredOffset(), LastSearch: r.maintenance.lastSearch,
-		WaitsForUploads: r.settings.IsBackedUp, NeedsReupload: r.settings.NeedsReupload,
+		WaitsForUploads: r.settings.IsBackedUp, NeedsReupload: r.settings.NeedsReupload || r.host.IsStoreLost(),
 	}
 }
 

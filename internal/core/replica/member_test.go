@@ -290,6 +290,8 @@ func (m *testMember) SearchTrim(search sequencer.TrimSearch) {
 
 func (m *testMember) GetFirstStoredOffset() uint64 { return 0 }
 
+func (m *testMember) IsStoreLost() bool { return false }
+
 func (m *testMember) ClusterVersion() ids.ClusterVersion {
 	return cmp.Or(m.cluster.clusterVersion, ids.MaxClusterVersion)
 }

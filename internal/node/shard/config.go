@@ -29,6 +29,7 @@ type Config struct {
 	MaxAppendBytes    int
 	ThreadCount       int
 	GetClusterVersion func() ids.ClusterVersion
+	IsStoreLost       func() bool
 	OnLeadership      func(ids.LogID)
 	// SearchTrim is replica.Host.SearchTrim.
 	SearchTrim func(ids.LogID, sequencer.TrimSearch)

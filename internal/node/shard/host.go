@@ -82,6 +82,11 @@ func (h *HostedReplica) ClusterVersion() ids.ClusterVersion {
 	return h.shard.set.config.GetClusterVersion()
 }
 
+func (h *HostedReplica) IsStoreLost() bool {
+	isLost := h.shard.set.config.IsStoreLost
+	return isLost != nil && isLost()
+}
+
 func (h *HostedReplica) GetFirstStoredOffset() uint64 {
 	return h.shard.set.services.Engine.GetFirstOffset(h.log)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -127,14 +127,35 @@ func TestRetentionKeepsRecordsWhoseObjectsAreLost(t *testing.T) {
 		appendValues(t, c, "log", 0, 100, 2000)
 		verifyBackup(t, c)
 		time.Sleep(3 * maxLoss)
+		objects := c.ObjectStore.CopyObjects()
 		deleteObjects(c, "/")
 		time.Sleep(storeCheckTime)
 		require.Contains(t, getStatus(t, c).Nodes[0].Error, "has no identity")
 		firstOffset := describeLog(t, c, "log").FirstOffset
 		appendValues(t, c, "log", 100, 200, 2000)
 		time.Sleep(maxLoss)
-		actual := describeLog(t, c, "log").FirstOffset
-		knownbug.ExpectFailure(t, "confirm-9", func(check require.TestingT) { require.Equal(check, firstOffset, actual) })
+		require.Equal(t, firstOffset, describeLog(t, c, "log").FirstOffset)
+
+		c.ObjectStore.SetFault(storetest.Reject(http.StatusServiceUnavailable, "SlowDown"))
+		time.Sleep(storeCheckTime)
+		require.Equal(t, firstOffset, describeLog(t, c, "log").FirstOffset, "an outage must not end the wait")
+
+		// The leaders are elected before their first check ends.
+		c.ObjectStore.SetFault(func(writer http.ResponseWriter, request *http.Request, upstream http.Handler) {
+			time.Sleep(5 * time.Second)
+			storetest.Forward(writer, request, upstream)
+		})
+		collectAfter(c, 0)
+		require.Equal(t, firstOffset, describeLog(t, c, "log").FirstOffset, "a restart must not end the wait")
+
+		// A mount returns. The log is idle, and its uploads fail, so no entry makes its leader plan again.
+		injectFault(c, "/backups/", rejectWrites)
+		time.Sleep(maxLoss)
+		for key, content := range objects {
+			c.ObjectStore.SetObject(key, content)
+		}
+		time.Sleep(3 * maxLoss)
+		require.Greater(t, describeLog(t, c, "log").FirstOffset, firstOffset)
 	})
 }
 

@@ -37,30 +37,6 @@ func TestRestoreReturnsNoCursorThatWasDeletedBeforeALeaderChange(t *testing.T) {
 	})
 }
 
-func TestLostTailOfAFormerLeaderIsReplacedWhileTheHistoryIsCopied(t *testing.T) {
-	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(1, "log")
-		appendValues(t, c, "log", 0, 10, 100)
-		verifyBackup(t, c)
-		injectFault(c, "/segments/", rejectWrites)
-		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "restored"})
-		time.Sleep(maxLoss)
-		formerTails := selectObjects(c, "/tails/")
-		appendValues(t, c, "restored", 10, 20, 100)
-		time.Sleep(maxLoss)
-		for key := range selectObjects(c, "/tails/") {
-			if formerTails[key] == nil {
-				c.ObjectStore.SetObject(key, nil)
-			}
-		}
-		collectAfter(c, 0) // It restarts the node.
-		time.Sleep(5 * time.Minute)
-		endOffset := planRestoredEnd(t, c, "restored")
-		expected := describeLog(t, c, "restored").UploadedOffset
-		knownbug.ExpectFailure(t, "bucket-6", func(check require.TestingT) { require.Equal(check, expected, endOffset) })
-	})
-}
-
 func TestRestoreToATimeAfterTheLastUploadWarns(t *testing.T) {
 	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
 		c.CreateLogs(1, "log")
