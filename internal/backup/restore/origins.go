@@ -25,6 +25,8 @@ func (p *Plan) relocateOrigin(origin *catalog.Origin) *catalog.Origin {
 	return &relocated
 }
 
+var errNeedsVersion5 = fmt.Errorf("%w: this state of the log needs cluster version 5; upgrade the nodes that run v0.4.0", catalog.ErrPrecondition)
+
 // convertOrigin returns a copy of origin with only the fields that the running cluster's version has.
 func (p *Plan) convertOrigin(origin *catalog.Origin) (_ *catalog.Origin, err error) {
 	if origin == nil {
@@ -36,7 +38,7 @@ func (p *Plan) convertOrigin(origin *catalog.Origin) (_ *catalog.Origin, err err
 	}
 	continuesParent := origin.CheckpointIndex == 0 && origin.Parent != nil && origin.StateHash != 0
 	if continuesParent || origin.FirstOffset != 0 || (origin.IsInOtherStore && origin.ClusterID == p.request.TargetClusterID) {
-		return nil, fmt.Errorf("%w: this state of the log needs cluster version 5; upgrade the nodes that run v0.4.0", catalog.ErrPrecondition)
+		return nil, errNeedsVersion5
 	}
 	converted.HasToTime, converted.IsInOtherStore = false, false
 	converted.Parent, err = p.convertOrigin(origin.Parent)

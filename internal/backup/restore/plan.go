@@ -118,6 +118,9 @@ func (p *Plan) planLogsIn(ctx context.Context, index *bucket.Index) error {
 			if err != nil && !objectsource.IsLoss(err) {
 				return fmt.Errorf("log %q: %w", log.Log.Name, err)
 			}
+			if err == nil && state != nil && state.Sequencer.NeedsClusterVersion5() && p.request.ClusterVersion < ids.ClusterVersion5 {
+				err = errNeedsVersion5
+			}
 			if err == nil {
 				log.Origin, err = p.convertOrigin(log.Origin)
 			}

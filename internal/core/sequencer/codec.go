@@ -9,13 +9,19 @@ import (
 )
 
 // stateVersion is the highest value of an encoded state's first byte. Unsigned varints follow.
-const stateVersion = 4
+const stateVersion = 5
 
-// getVersion returns stateVersion from the upgrade entry on. Before it, that is the highest payload version of the
+// NeedsClusterVersion5 reports whether the encoded state has a format of ids.ClusterVersion5.
+func (s *logState) NeedsClusterVersion5() bool { return s.cursorDeletionCount > 0 }
+
+// getVersion returns at least 4 from the upgrade entry on. Before it, that is the highest payload version of the
 // entries that have changed the state.
 func (s *logState) getVersion() byte {
-	if s.isUpgraded {
+	if s.NeedsClusterVersion5() {
 		return stateVersion
+	}
+	if s.isUpgraded {
+		return 4
 	}
 	if s.producers.recordProducers.isVersion3 {
 		return 3
@@ -62,6 +68,9 @@ func (s *logState) encode(data []byte) []byte {
 		data = appendVarints(data, s.producers.quotaBytes,
 			s.keyCutoff.firstOffset, s.keyCutoff.pendingOffset, uint64(s.keyCutoff.pendingSeconds))
 		data = s.producers.recordProducers.encode(data)
+	}
+	if version >= 5 {
+		data = appendVarints(data, s.cursorDeletionCount)
 	}
 	if version >= 4 {
 		return s.appendUpgradedFields(data)
@@ -318,6 +327,9 @@ func (s *logState) decode(data []byte) error {
 		if err := d.readRecordProducers(&s.producers.recordProducers); err != nil {
 			return err
 		}
+	}
+	if version >= 5 {
+		s.cursorDeletionCount = d.readUint()
 	}
 	if version >= 4 {
 		s.readUpgradedFields(&d)

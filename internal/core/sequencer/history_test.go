@@ -47,7 +47,7 @@ func TestOnlyTheUpgradeEntryEnablesVersion4(t *testing.T) {
 
 	l.beginHistory()
 	l.requireSegmentEffect(false, false)
-	require.EqualValues(t, stateVersion, l.applied.Encode(nil)[0])
+	require.EqualValues(t, 4, l.applied.Encode(nil)[0])
 	l.now += time.Second
 	l.commitAppend(Header{}, "bc")
 	require.Equal(t, Effect{

@@ -57,7 +57,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case flags&flagStartsSequence != 0:
+	case flags&(flagStartsSequence|flagCountsDeletion) != 0:
 		return payloadVersion
 	case c >= CommandBeginHistory, flags&(flagExtendedBody|flagKeySearch|flagKeyMatch|flagCompressed) != 0:
 		return 4
@@ -113,8 +113,11 @@ const (
 	flagCompressed = 1 << 11
 	// flagStartsSequence is Producer.StartsSequence. It has no section.
 	flagStartsSequence = 1 << 12
+	// flagCountsDeletion is Header.CountsDeletion. It has no section.
+	flagCountsDeletion = 1 << 13
 	knownFlags         = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch | flagCompressed | flagStartsSequence
+		flagSetsRevision | flagRecordsKeyWindow | flagExtendedBody | flagKeySearch | flagKeyMatch | flagCompressed |
+		flagStartsSequence | flagCountsDeletion
 
 	// MaxHeaderBytes is the most that AppendHeader and AttachKeySearch add. An append has no key if it has an identity.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -174,7 +177,9 @@ type Header struct {
 	// IsCompressed means that the body of an append is a record.Compressed. It needs ids.ClusterVersion4.
 	IsCompressed bool
 	// SetsRevision makes a CommandSetCursor give the cursor a revision.
-	SetsRevision   bool
+	SetsRevision bool
+	// CountsDeletion makes a CommandDeleteCursor of an upgraded log change ComputeUploadHash for good. It needs ids.ClusterVersion5.
+	CountsDeletion bool
 	ExpectedOffset uint64
 	// Identity is set only with Producer.CountsRecords, which excludes a key and an expected offset.
 	Identity BatchIdentity
@@ -213,10 +218,10 @@ func EncodeSetCursor(name string, offset uint64) []byte {
 func EncodeDeleteCursor(name string) []byte { return EncodeCursorUpdate(name, nil, Header{}) }
 
 // EncodeCursorUpdate returns the payload that moves the cursor name to offset, or removes it if offset is nil. header
-// may have Producer and SetsRevision.
+// may have Producer, SetsRevision and CountsDeletion.
 func EncodeCursorUpdate(name string, offset *uint64, header Header) []byte {
 	if offset == nil {
-		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: header.Producer}), name...)
+		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: header.Producer, CountsDeletion: header.CountsDeletion}), name...)
 	}
 	header.HasExpectedOffset = true
 	header.ExpectedOffset = *offset
@@ -292,6 +297,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if header.SetsRevision {
 		flags |= flagSetsRevision
 	}
+	if header.CountsDeletion && command == CommandDeleteCursor {
+		flags |= flagCountsDeletion
+	}
 	if header.IsCompressed {
 		flags |= flagCompressed
 	}
@@ -353,6 +361,7 @@ func (p *Payload) Decode(data []byte) error {
 	p.Command, p.RecordCount = command, order.Uint32(data[4:])
 	p.Timestamp, p.stamp = int64(order.Uint64(data[8:])), time.Duration(order.Uint64(data[16:]))
 	p.SetsRevision = flags&flagSetsRevision != 0
+	p.CountsDeletion = flags&flagCountsDeletion != 0
 	p.IsCompressed = flags&flagCompressed != 0
 	p.hasExtendedBody = flags&flagExtendedBody != 0
 	rest := data[baseBytes:]

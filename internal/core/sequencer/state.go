@@ -53,6 +53,8 @@ type logState struct {
 	keyFiles      keyFileState
 	uploads       Uploads
 	formerUploads UploadedHistory
+	// cursorDeletionCount is the number of cursors that entries with Header.CountsDeletion have removed.
+	cursorDeletionCount uint64
 }
 
 // NextOffset returns the offset that the next stored record gets.
@@ -133,6 +135,9 @@ func (s *logState) executeCursorCommand(index uint64, payload *Payload) Result {
 			delete(s.cursors, name)
 			s.cursors = maps.Collect(maps.All(s.cursors)) // A map never shrinks.
 			s.cursorTextBytes -= len(name) + len(former.metadata)
+			if payload.CountsDeletion && s.isUpgraded {
+				s.cursorDeletionCount++
+			}
 		}
 		return Result{Outcome: OutcomeExecuted}
 	}

@@ -77,13 +77,17 @@ func (u Uploads) Merge(other Uploads, now int64) Uploads {
 func (s *logState) Uploads() Uploads { return s.uploads }
 
 // ComputeUploadHash hashes the state that a backup needs and that can change without a frame. With the revisions, a cursor that returns
-// to an uploaded value changes the hash, because an upload without an answer may have stored the value in between.
+// to an uploaded value changes the hash, because an upload without an answer may have stored the value in between. The
+// count of deletions does the same for a cursor that is absent again.
 func (s *logState) ComputeUploadHash() uint64 {
 	data := appendVarints(nil, s.firstOffset, s.history.minOffset)
 	for _, name := range slices.Sorted(maps.Keys(s.cursors)) {
 		cursor := s.cursors[name]
 		data = appendVarints(data, cursor.offset, cursor.revision, uint64(len(name)), uint64(len(cursor.metadata)))
 		data = append(append(data, name...), cursor.metadata...)
+	}
+	if s.cursorDeletionCount > 0 {
+		data = appendVarints(data, s.cursorDeletionCount)
 	}
 	return xxh3.Hash(data)
 }

@@ -109,6 +109,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	header := sequencer.Header{Producer: convertProducer(update.Producer), SetsRevision: true}
 	var data []byte
 	if update.Offset == nil {
+		header.CountsDeletion = s.set.config.GetClusterVersion() >= ids.ClusterVersion5
 		data = sequencer.EncodeCursorUpdate(update.Name, nil, header)
 	} else {
 		data = sequencer.EncodeSetCursorWithMetadata(update.Name, *update.Offset, update.Metadata, header)

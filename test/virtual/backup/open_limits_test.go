@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -9,33 +8,9 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/backup/bucket"
-	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
-
-func TestRestoreReturnsNoCursorThatWasDeletedBeforeALeaderChange(t *testing.T) {
-	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(1, "log")
-		appendValues(t, c, "log", 0, 20, 100)
-		time.Sleep(maxLoss)
-		collectAfter(c, 0) // The restarted leader replaces its tail objects by a segment object.
-		time.Sleep(time.Minute)
-		injectFault(c, "/tails/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
-		require.NoError(t, c.Client.SetCursor(t.Context(), "log", "consumer", 20))
-		time.Sleep(maxLoss)
-		c.ObjectStore.SetFault(rejectWrites)
-		require.NoError(t, c.Client.DeleteCursor(t.Context(), "log", "consumer"))
-		c.Nodes[0].Stop()
-		c.ObjectStore.SetFault(storetest.Forward)
-		c.Nodes[0].Start()
-		time.Sleep(2 * time.Minute)
-		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
-		cursors, err := c.Client.ListCursors(t.Context(), "copy")
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "bucket-10", func(check require.TestingT) { require.Empty(check, cursors) })
-	})
-}
 
 func TestRestoreToATimeAfterTheLastUploadWarns(t *testing.T) {
 	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {

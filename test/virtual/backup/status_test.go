@@ -186,3 +186,26 @@ func TestKeysOfManyLogsFollowTheirFirstCheckpointWithinSeconds(t *testing.T) {
 		require.Len(t, selectObjects(c, "/keys/"), logCount)
 	})
 }
+
+func TestRestoreReturnsNoCursorThatWasDeletedBeforeALeaderChange(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 20, 100)
+		time.Sleep(maxLoss)
+		collectAfter(c, 0) // The restarted leader replaces its tail objects by a segment object.
+		time.Sleep(time.Minute)
+		injectFault(c, "/tails/", storetest.RejectAfterEffect(http.StatusServiceUnavailable, "SlowDown"))
+		require.NoError(t, c.Client.SetCursor(t.Context(), "log", "consumer", 20))
+		time.Sleep(maxLoss)
+		c.ObjectStore.SetFault(rejectWrites)
+		require.NoError(t, c.Client.DeleteCursor(t.Context(), "log", "consumer"))
+		c.Nodes[0].Stop()
+		c.ObjectStore.SetFault(storetest.Forward)
+		c.Nodes[0].Start()
+		time.Sleep(2 * time.Minute)
+		restore(t, c, &weirv1.RestoreRequest{Log: "log", NewName: "copy"})
+		cursors, err := c.Client.ListCursors(t.Context(), "copy")
+		require.NoError(t, err)
+		require.Empty(t, cursors)
+	})
+}
