@@ -7,7 +7,14 @@
 - **Rejected:** doing that without an operator. An empty store looks like a wrong URL or a missing mount, and a store without its identity like an unfinished copy.
 - **Tests:** `TestBackupResumesInAStoreThatHasLostObjects`, `TestInitializationRefusesAnotherStore`.
 
+## Retention before the initialisation
+
+Retention follows the committed upload marks, which no loss of objects lowers. So until `weir backup init` it removed expired records whose objects were lost.
+A leader now withholds trims from a check that finds no store, another identity or no marker, until one finds the right store. It also does so before the first check of its process, for a minute at most.
+A wrong URL therefore stops retention at once, and after a restart an idle log's retention can be 10 s late. `TestRetentionKeepsRecordsWhoseObjectsAreLost` shows the fix.
+
 ## Open
 
-Retention follows the committed upload marks, which no loss of objects lowers. So until `weir backup init` it removes expired records that were uploaded before the loss, and those cannot be restored.
-A fix needs a leader that withholds trims from the failed check on, which a wrong URL would cause too. It was not tried. `TestRetentionKeepsRecordsWhoseObjectsAreLost` shows it.
+Retention goes on until the loss is noticed: for up to a minute, until the audit if the identity is left, and after a restart whose first check gets no answer.
+After `weir backup init`, a check may also pass just before the node's replicas have `NeedsReupload`. A fix needs a read of the objects before each trim, as for an eviction, and then an outage of the store would stop all retention.
+`TestRetentionKeepsRecordsWhoseLossIsUnnoticed` shows the first case.

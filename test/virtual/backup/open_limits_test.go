@@ -64,3 +64,19 @@ func TestRestoreFailsForALogWithAGap(t *testing.T) {
 		knownbug.ExpectFailure(t, "partial-restore", func(check require.TestingT) { require.NotZero(check, response.FailureCount) })
 	})
 }
+
+func TestRetentionKeepsRecordsWhoseLossIsUnnoticed(t *testing.T) {
+	runWithBackup(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(1, "log")
+		appendValues(t, c, "log", 0, 100, 2000)
+		verifyBackup(t, c)
+		collectAfter(c, 0) // The restarted node checks its store each minute, and replaces its tail objects by a segment object.
+		time.Sleep(time.Minute)
+		deleteObjects(c, "/")
+		_, err := c.Admin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "log", RetentionBytes: new(uint64(100_000)), Confirm: true})
+		require.NoError(t, err)
+		time.Sleep(maxLoss)
+		firstOffset := describeLog(t, c, "log").FirstOffset
+		knownbug.ExpectFailure(t, "confirm-9", func(check require.TestingT) { require.Zero(check, firstOffset) })
+	})
+}
