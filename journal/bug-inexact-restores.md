@@ -11,6 +11,7 @@ Failing instead needs a flag that accepts the loss, because after the loss of a 
 ## to-time-end
 
 A `--to-time` after the last upload of a log ends with that upload, and does not warn. An idle log uploads nothing, so the store looks the same whether the log had no later records, or could not upload them.
+A warning for each log without an upload after that time was tried. It also fires for exact restores of idle logs, and failed `TestRestoreToATimeBeforeTheForcedRecoveryOfARestoredLog`, so it would not tell an operator which log lacks records.
 A fix needs each node to record regularly up to which time its logs are complete. `TestRestoreToATimeAfterTheLastUploadWarns` shows it.
 
 ## to-time-cursors

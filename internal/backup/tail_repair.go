@@ -67,8 +67,8 @@ func (s *Service) repeatTails(ctx context.Context, target *bucket.Bucket, logs [
 		if storeErr == nil && index == len(logs)-1 {
 			storeErr = repeater.putObject(ctx)
 		}
-		if readErr = wrapReadError(log, readErr); readErr != nil {
-			failedLogs, err = append(failedLogs, log), cmp.Or(err, readErr)
+		if logErr := wrapReadError(log, readErr); logErr != nil {
+			failedLogs, err = append(failedLogs, log), cmp.Or(err, logErr)
 		}
 		if storeErr != nil {
 			for _, unsaved := range repeater.ranges {
