@@ -9,7 +9,7 @@
 
 ## Measurements
 
-One node with one replica took 4,000 appends/s of 10 KiB. It, the generator and SeaweedFS used a tmpfs, on 8 cores with a load average of 15 to 33. Each row is one run. The original case, with three nodes and 1 KiB, was not repeated.
+One node with one replica took 4,000 appends/s of 10 KiB. It, the generator and SeaweedFS used a tmpfs, on 8 cores with a load average of 15 to 33. Each row is one run.
 
 | Version | Fault | Highest sampled pending age | Lost |
 |---|---|---|---|
@@ -18,5 +18,7 @@ One node with one replica took 4,000 appends/s of 10 KiB. It, the generator and 
 | Tail objects close a gap while the segment objects are behind, those then go one at a time, and a round begins at a quarter | The store paused for 4 s | 7.8 s | 0.4 s |
 
 The first run probably overflowed its kept frames once: in the second, the segment objects were 300 MiB behind, and such a gap would have waited for all of them.
+
+The original case, with three nodes, 40,000 appends/s of 1 KiB for 70 s and a tmpfs, ran once on 32 cores at 3857e0ca. It lost 0.3 s, had at most 1 s pending, and missed no append. On 20 logs it lost 1.5 s.
 
 Segment objects straight from memory would save the second upload. They lost on paper: the 10 s would depend on the slower path, with its read-back, and after each lag the log would need a rule to return to it.

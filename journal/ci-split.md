@@ -33,6 +33,9 @@ The figures are from one virtual machine with 32 cores, 63 GiB and 2% of steal, 
 
 The steps before the seeds took 24 minutes and at most 37 GiB. The last mutation had run for 6 minutes when the machine was returned.
 
+The first whole runs passed: `.ci/run` in 1,306 s with an empty test cache and at most 16.3 GiB in use, and `.ci/extended` in 1,952 s. The steps of the former took 202 s for
+`test`, 130 for `race-sample`, 412 for `long-real-time` and 486 for `acceptance`. That last mutation, of a holder's release, now also reverts the [holding of stores](held-stores.md), and fails seed 9 after 7 minutes.
+
 What failed:
 
 - **One group for the race detector in real time** took 435 s, during most of which `internal/storage/store` and `test/compatibility` ran alone.
