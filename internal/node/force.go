@@ -9,6 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -198,11 +199,19 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 	if status.LastIndex > 0 && offsets.Store <= max(offsets.Replica, status.NextOffset) {
 		return nil
 	}
-	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, computeSalvageIndex(&status.Status), getKeyWindow(settings))
+	// The operator may have accepted the loss of the evicted records.
+	var prefix sequencer.UploadedPrefix
+	if lostPrefixEnd < offsets.Extent.Start.Offset {
+		prefix, err = n.findUploadedPrefix(ctx, log, offsets, settings)
+		if err != nil {
+			return err
+		}
+	}
+	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, prefix.State, computeSalvageIndex(&status.Status), getKeyWindow(settings))
 	if err != nil {
 		return err
 	}
-	if err := n.adoptUploadedPrefix(ctx, log, offsets, settings, lostPrefixEnd, &checkpoint); err != nil {
+	if err := adoptUploadedPrefix(prefix, offsets, &checkpoint); err != nil {
 		return err
 	}
 	if err := n.adoptKeyFiles(log, &checkpoint, status.LastIndex == 0); err != nil {

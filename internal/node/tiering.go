@@ -100,7 +100,7 @@ func (n *Node) verifyEvictedRecords(ctx context.Context, log ids.LogID) error {
 
 // FindUnverifiedStart is StoredOffsets.FindUnverifiedStart for log, but returns 0 if the object store has the earlier records.
 func (n *Node) FindUnverifiedStart(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) uint64 {
-	if prefix, _ := n.findUploadedPrefix(ctx, log, offsets, settings); prefix != nil {
+	if prefix, _ := n.findUploadedPrefix(ctx, log, offsets, settings); prefix.State != nil {
 		return 0
 	}
 	return offsets.FindUnverifiedStart(settings, time.Now())
@@ -110,10 +110,10 @@ func (n *Node) mayHavePrefix(log ids.LogID) bool {
 	return n.config.Objects != nil && n.config.Objects.MayHavePrefix(log)
 }
 
-// findUploadedPrefix returns nil, and no error, unless only objects can explain where the store of log begins.
-func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) (*sequencer.UploadedPrefix, error) {
+// findUploadedPrefix returns no State, and no error, unless only objects can explain where the store of log begins.
+func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings) (sequencer.UploadedPrefix, error) {
 	if offsets.Missing.EndOffset > 0 || !offsets.MayHavePrefix || offsets.FindUnverifiedStart(settings, time.Now()) == 0 {
-		return nil, nil
+		return sequencer.UploadedPrefix{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, prefixSearchTimeout)
 	defer cancel()
@@ -121,25 +121,19 @@ func (n *Node) findUploadedPrefix(ctx context.Context, log ids.LogID, offsets St
 	if err != nil {
 		err = fmt.Errorf("find the records before offset %d in the object store: %w", offsets.Extent.Start.Offset, err)
 		n.config.Logger.Warn("cannot complete the stored records of a log for its recovery", "log", log, "error", err)
-		return nil, err
+		return sequencer.UploadedPrefix{}, err
 	}
-	return &prefix, nil
+	return prefix, nil
 }
 
-// adoptUploadedPrefix adds the evicted records to salvaged, a checkpoint of log, unless the operator has accepted their loss.
-func (n *Node) adoptUploadedPrefix(
-	ctx context.Context, log ids.LogID, offsets StoredOffsets, settings catalog.Settings, lostPrefixEnd uint64, salvaged *checkpoint.Checkpoint,
-) error {
-	if lostPrefixEnd >= offsets.Extent.Start.Offset {
+// adoptUploadedPrefix adds the evicted records to salvaged, if prefix has a State.
+func adoptUploadedPrefix(prefix sequencer.UploadedPrefix, offsets StoredOffsets, salvaged *checkpoint.Checkpoint) error {
+	if prefix.State == nil {
 		return nil
-	}
-	prefix, err := n.findUploadedPrefix(ctx, log, offsets, settings)
-	if prefix == nil {
-		return err
 	}
 	state, err := sequencer.DecodeAppliedState(salvaged.Sequencer)
 	if err == nil {
-		state.KeepUploadedPrefix(*prefix, offsets.Trimmed, offsets.Extent.Start.Byte)
+		state.KeepUploadedPrefix(prefix, offsets.Trimmed, offsets.Extent.Start.Byte)
 		salvaged.Sequencer = state.Encode(nil)
 	}
 	return err

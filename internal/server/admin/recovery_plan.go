@@ -426,7 +426,8 @@ func (p *recoveryPlan) checkFirstOffset(nodeName string, firstOffset uint64) err
 		return nil
 	}
 	return fmt.Errorf("%w: the longest history of log %q, on %s, lacks offsets %d to %d, which its retention keeps; "+
-		"choose another node with --from, or that one to accept the loss; a backup may have them for 'weir restore --log'",
+		"choose another node with --from, or that one to accept the loss; a backup may have them for 'weir restore --log'; "+
+		"if that node has evicted them, repeat the command once it can reach the object store",
 		catalog.ErrPrecondition, p.view.log.Name, nodeName, trimmedOffset, firstOffset-1)
 }
 

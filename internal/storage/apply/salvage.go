@@ -10,8 +10,11 @@ import (
 
 // SalvageState returns the state at index that continues after extent of source. replayed is the replica's own state, which
 // may end before or after extent.
+// uploaded is nil, or a state of the objects that reach extent. It replaces the last seal if extent is empty.
 // The keys before FirstKeyOffset are unreadable if that exceeds the start of the store.
-func SalvageState(source *store.Store, extent store.Extent, replayed *State, index uint64, keyWindow time.Duration) (*State, error) {
+func SalvageState(
+	source *store.Store, extent store.Extent, replayed *State, uploaded *sequencer.AppliedState, index uint64, keyWindow time.Duration,
+) (*State, error) {
 	end, err := source.DescribeEnd(extent)
 	if err != nil {
 		return nil, err
@@ -25,6 +28,10 @@ func SalvageState(source *store.Store, extent store.Extent, replayed *State, ind
 		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
 		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
 		records.FirstBytes = end.FirstTotalBytes
+	} else if uploaded != nil && extent.Start == extent.End {
+		// uploaded may end after extent, like the state from which a rollback starts.
+		records.Earlier, records.IsUpgraded, records.HistoryNonce = uploaded, uploaded.IsUpgraded(), uploaded.HistoryNonce()
+		records.TotalBytes = min(records.TotalBytes, uploaded.TotalBytes())
 	} else if replayed.Extent.End.Byte > extent.End.Byte {
 		// The stream's size includes all frame headers, for which a retention by size would remove records.
 		records.TotalBytes = min(records.TotalBytes, replayed.Sequencer.TotalBytes())

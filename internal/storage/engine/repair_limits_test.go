@@ -52,7 +52,7 @@ func TestFailedSalvageKeepsTheSegments(t *testing.T) {
 	fs := createStoreWithGap(t, h)
 	expected := listSegments(t, fs)
 	n := startReplica(t, fs, h, 0)
-	saved, err := n.CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
+	saved, err := n.CreateSalvageCheckpoint(testLog, nil, 1<<40, testKeyWindow)
 	require.NoError(t, err)
 	makeStoreUnreadable(t, fs)
 	require.ErrorIs(t, n.InstallSalvage(t.Context(), testLog, saved), store.ErrCorrupt)

@@ -38,7 +38,7 @@ func (e *Engine) PlanRollback(id ids.LogID, index uint64, keyWindow time.Duratio
 		if len(local) == 1 {
 			return fmt.Errorf("log %d has no missing range", id)
 		}
-		state, err := apply.SalvageState(v.store, local[0], &replayed, index, keyWindow)
+		state, err := apply.SalvageState(v.store, local[0], &replayed, nil, index, keyWindow)
 		if err != nil {
 			return err
 		}

@@ -4,14 +4,17 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 )
 
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
 // checkpoints are lost or end earlier. It has no configuration. Its cursors are those of the replica or, if that is newer,
-// of the last seal. See sequencer.NewSalvagedState for index and keyWindow.
-func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow time.Duration) (checkpoint.Checkpoint, error) {
+// of the last seal. See sequencer.NewSalvagedState for index and keyWindow, and apply.SalvageState for uploaded.
+func (e *Engine) CreateSalvageCheckpoint(
+	id ids.LogID, uploaded *sequencer.AppliedState, index uint64, keyWindow time.Duration,
+) (checkpoint.Checkpoint, error) {
 	replayed, err := e.replayOpenLog(id)
 	if err != nil {
 		return checkpoint.Checkpoint{}, err
@@ -25,7 +28,7 @@ func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow t
 				return err
 			}
 		}
-		state, err := apply.SalvageState(source, source.Extent(), &replayed, index, keyWindow)
+		state, err := apply.SalvageState(source, source.Extent(), &replayed, uploaded, index, keyWindow)
 		if err != nil {
 			return err
 		}

@@ -77,7 +77,7 @@ func TestSalvageWithoutAWALContinuesFromTheLastSealAndFrame(t *testing.T) {
 			require.NoError(t, fs.RemoveAll("/wal"))
 
 			n = startReplica(t, fs, h, 0)
-			salvaged, err := n.CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
+			salvaged, err := n.CreateSalvageCheckpoint(testLog, nil, 1<<40, testKeyWindow)
 			require.NoError(t, err)
 			require.NoError(t, n.InstallSalvage(t.Context(), testLog, salvaged))
 			n.requireHistory(testLog, h)
@@ -175,7 +175,7 @@ func TestSalvageThatEndsAfterAHeaderHasTheHashOfTheLastRecords(t *testing.T) {
 		paths := listSegments(t, fs)
 		require.NoError(t, fs.FlipBit(paths[len(paths)-1], 500))
 
-		salvaged, err := startReplica(t, fs, h, 0).CreateSalvageCheckpoint(testLog, 1<<40, testKeyWindow)
+		salvaged, err := startReplica(t, fs, h, 0).CreateSalvageCheckpoint(testLog, nil, 1<<40, testKeyWindow)
 		require.NoError(t, err)
 		state, err := apply.DecodeState(salvaged)
 		require.NoError(t, err)

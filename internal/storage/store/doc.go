@@ -31,7 +31,8 @@
 //
 // Both kinds of index are checksummed, are synced with the next batch, and are rebuilt once from the frames if they
 // are missing or damaged. An .idx file is written only after the frames that it covers are durable, so Open trusts
-// them unread. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
+// them unread. An empty log has no files, and a wholly evicted one has an empty .seg file (start_marker.go).
+// The .seg file of a trimmed segment waits a few seconds as a .spare
 // file for a new segment of the same log to reuse it. A log that receives a snapshot may also have a .keys file (key_file.go).
 //
 // Only the newest segments are in memory. The store's manifest lists the others (retired.go). Each group of those has a

@@ -38,6 +38,8 @@ func (d *Directory) OpenCheckpoint(name Name, extent Extent, firstOffset uint64,
 		return nil, err
 	}
 	s.firstOffset = min(firstOffset, extent.Start.Offset)
+	// A log must open on a full disk. The next EvictBefore tries again.
+	_ = s.updateStartMarker(extent.Start)
 	active := s.getActive()
 	if extent.End.Byte <= active.start.Byte {
 		return s, nil

@@ -44,9 +44,15 @@ func (s *Store) EvictBefore(start Position, firstOffset uint64) error {
 	s.firstOffset = max(s.firstOffset, min(start.Offset, firstOffset))
 	isUnchanged := s.getStart().Byte >= start.Byte
 	s.mutex.Unlock()
+	err := s.updateStartMarker(start)
 	if isUnchanged {
-		return nil
+		return err
 	}
+	// On a full disk, the marker may need the space of the segments.
+	return errors.Join(s.removeSegmentsBefore(start), s.updateStartMarker(start))
+}
+
+func (s *Store) removeSegmentsBefore(start Position) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if s.isClosed {

@@ -44,6 +44,8 @@ type Store struct {
 	indexer    indexer
 	// unconnected holds the segments that Open found after the end of the stream.
 	unconnected []segmentName
+	// startMarker is nil, or the segment whose file updateStartMarker has created. It changes under writeMutex.
+	startMarker atomic.Pointer[segment]
 
 	// flushMutex is held across the writes to segment files.
 	flushMutex     iolock.Mutex

@@ -103,7 +103,11 @@ func (s *Store) prepareSegment(next frame) error {
 		}
 		s.beginSegment()
 	}
-	return s.renameEmptySegment(selectSalt(s.name.Log, active.end, next))
+	fileSalt := selectSalt(s.name.Log, active.end, next)
+	if s.isStartMarker(s.getActive()) {
+		return s.renameStartMarker(fileSalt)
+	}
+	return s.renameEmptySegment(fileSalt)
 }
 
 // renameEmptySegment gives the empty, active segment the salt that its first frame needs. It requires writeMutex.

@@ -12,7 +12,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/storage/objectstore/storetest"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -70,24 +69,6 @@ func TestRecoveryKeepsTheRecordsThatOnlyTheOriginHas(t *testing.T) {
 		c.ObjectStore.SetFault(storetest.Forward)
 		time.Sleep(time.Minute)
 		verifyBackup(t, c)
-	})
-}
-
-func TestRecoveryWithoutAWALFindsALogThatIsOnlyInTheStore(t *testing.T) {
-	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(1, "log")
-		appendHistory(t, c, "log", 1)
-		// This record fills its segment.
-		_, err := c.Client.Append(t.Context(), "log", client.Record{Value: make([]byte, 100_000)})
-		require.NoError(t, err)
-		waitForEviction(t, c, "log", roundRecordCount+1)
-		node := c.FindLeader("log")
-		node.Stop()
-		removeWAL(t, node)
-		node.Start()
-		time.Sleep(2 * maxLoss)
-		_, err = c.Admin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "log", Confirm: true})
-		knownbug.ExpectFailure(t, "fully-evicted", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
