@@ -313,7 +313,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [frames-1: another log's first block is served, and never repaired](bug-frames-1-foreign-first-block.md)
 - [frames-2: a recovery without the WAL forgets keys that a raised window has extended](bug-frames-2-recovered-key-window.md)
 - [frames-3: naming the unchanged idempotency window refuses keyed appends](bug-frames-3-unchanged-window.md)
-- [fully-evicted: a replica without a WAL and without a local record is not found (open)](bug-fully-evicted-without-wal.md)
+- [fully-evicted: a replica without a WAL and without a local record was not found](bug-fully-evicted-without-wal.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [group-log-shrink: Kafka's group logs kept one replica in a cluster that had grown again](bug-group-log-shrink.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
