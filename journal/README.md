@@ -248,6 +248,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [confirm-5 and confirm-6: a node that uploads nothing reports success](bug-confirm-5-silent-node.md)
 - [confirm-8: an archive without a WAL lacked the evicted records](bug-confirm-8-archive-without-wal.md)
 - [confirm-9: a store without its identity stopped all appends](bug-confirm-9-lost-identity.md)
+- [latecheck-1: after `weir backup init`, records that only followers have count as uploaded](bug-latecheck-1-records-of-followers.md)
 - [connect-1: running KafkaJS consumers stopped after all nodes were cut off from each other](bug-connect-1-stopped-kafkajs-consumers.md)
 - [connect-2: a listing of consumer groups omitted groups without an error](bug-connect-2-incomplete-group-listing.md)
 - [connect-3: new KafkaJS clients are redirected to nodes that are down (open)](bug-connect-3-redirect-to-stopped-nodes.md)
