@@ -212,6 +212,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [confirm-12: the status says that the records of a moved log are in no log (open)](bug-confirm-12-false-archive-alarm.md)
 - [confirm-14: a former standby cannot carry its log after a crash of all nodes (open)](bug-confirm-14-standby-after-a-crash.md)
 - [evicted-copy-count: without a store, min_history_copies counts replicas that have evicted (open)](bug-evicted-copy-count.md)
+- [finalcheck-1: a recovery without a WAL dropped all cursors once every seal was evicted](bug-finalcheck-1-cursors-of-evicted-seals.md)
 - [Restores that return less than was asked for](bug-inexact-restores.md)
 - [bucket-20: the verification accepted an outdated catalog, and no node replaced a lost one](bug-bucket-20-outdated-catalog-object.md)
 - [bucket-6 and confirm-7: a lost or damaged tail object stays so](bug-bucket-6-lost-tails.md)

@@ -23,6 +23,8 @@ type StoredRecords struct {
 	// Earlier is nil, or the state after some of the records. The result takes over its cursors and what it knows of keys.
 	// After a rollback it also covers lost records, and the result limits its offsets to NextOffset.
 	Earlier *AppliedState
+	// CursorSource, unless it is nil, has the cursors in place of Earlier.
+	CursorSource *AppliedState
 
 	// lastLegacyKey is the newest key from before the upgrade entry, and followingKey the one after it.
 	lastLegacyKey, followingKey Key
@@ -75,7 +77,11 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 	if records.Earlier != nil {
 		earlier = &records.Earlier.logState
 	}
-	for name, cursor := range earlier.cursors {
+	cursors := earlier.cursors
+	if records.CursorSource != nil {
+		cursors = records.CursorSource.cursors
+	}
+	for name, cursor := range cursors {
 		cursor.offset = min(cursor.offset, records.NextOffset)
 		state.setCursor(name, cursor)
 	}

@@ -10,7 +10,8 @@ import (
 
 // SalvageState returns the state at index that continues after extent of source. replayed is the replica's own state, which
 // may end before or after extent.
-// uploaded is nil, or a state of the objects that reach extent. It replaces the last seal if extent is empty.
+// uploaded is nil, or a state of the objects that reach extent. It replaces the last seal if extent is empty, and
+// supplies the cursors if all seals are evicted.
 // The keys before FirstKeyOffset are unreadable if that exceeds the start of the store.
 func SalvageState(
 	source *store.Store, extent store.Extent, replayed *State, uploaded *sequencer.AppliedState, index uint64, keyWindow time.Duration,
@@ -28,6 +29,9 @@ func SalvageState(
 		records.IsUpgraded, records.IsSegmentOpen, records.HistoryNonce = true, end.IsSegmentOpen, end.Segment.Nonce
 		records.LogTime, records.TotalBytes = time.Duration(end.Progress.LogTime), end.Progress.TotalBytes
 		records.FirstBytes = end.FirstTotalBytes
+		if end.LastSeal == nil && replayed.Index == 0 {
+			records.CursorSource = uploaded
+		}
 	} else if uploaded != nil && extent.Start == extent.End {
 		// uploaded may end after extent, like the state from which a rollback starts.
 		records.Earlier, records.IsUpgraded, records.HistoryNonce = uploaded, uploaded.IsUpgraded(), uploaded.HistoryNonce()

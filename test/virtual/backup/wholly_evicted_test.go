@@ -29,6 +29,26 @@ func evictWholeLog(t *testing.T, c *virtual.Cluster, replicaCount int) (*virtual
 	return c.FindLeader("log"), expected
 }
 
+func TestRecoveryWithoutAWALKeepsTheCursorsOfEvictedSeals(t *testing.T) {
+	runWithEviction(t, virtual.Options{}, 0, func(t *testing.T, c *virtual.Cluster) {
+		node, expected := evictWholeLog(t, c, 1)
+		appendValues(t, c, "log", 0, 1, 100)
+		time.Sleep(2 * maxLoss)
+		node.Stop()
+		removeWAL(t, node)
+		node.Start()
+		time.Sleep(2 * maxLoss)
+		_, err := c.Admin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "log", Confirm: true})
+		require.NoError(t, err)
+		time.Sleep(2 * maxLoss)
+		c.Client = c.NewClient("later")
+		require.Len(t, readRecords(t, c, "log"), len(expected)+1)
+		cursor, err := c.Client.GetCursor(t.Context(), "log", "reader")
+		require.NoError(t, err)
+		require.EqualValues(t, 7, cursor.Offset)
+	})
+}
+
 func TestRecoveryWithoutAWALFindsALogThatIsOnlyInTheStore(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *virtual.Cluster, *virtual.Node){
 		"at once": func(*testing.T, *virtual.Cluster, *virtual.Node) {},
