@@ -9,3 +9,4 @@
 - **Cost:** one inode for each such replica, and two syncs of the directory: at the eviction and at the next append. The format is unchanged, because a crash could always leave that file.
 - **Left:** a log that v0.4.0 has wholly evicted gets the file at the node's first start with its WAL. On a disk that refuses the file, a later checkpoint creates it.
 - **Not chosen:** keeping the last segment, which thousands of idle logs would multiply beyond a disk; the position in the manifest's header, which needs a new version and a second kind of store in every listing.
+- **Seen later:** an independent test found the empty file still present 15 to 60 s after a refill or a trim, without harm.
